@@ -39,7 +39,13 @@ func (c *compileCache) openPolicy(source *pb.Policy) (*justification.Policy, err
 // deriveRule requires that the profile matches the validators, so that its digest covers them.
 func (c *compileCache) deriveRule(profile *pb.Profile, validators []*pb.Validator, byzantineCount int) (*policy.Rule, error) {
 	key := signing.Hash("rule-cache", signing.Marshal(profile), binary.AppendVarint(nil, int64(byzantineCount)))
-	return getOrBuild(c.rules, key, func() (*policy.Rule, error) { return policy.NewRule(profile, validators, byzantineCount) })
+	return getOrBuild(c.rules, key, func() (*policy.Rule, error) {
+		rule, err := policy.NewRule(profile, validators, byzantineCount)
+		if err != nil {
+			return nil, err
+		}
+		return rule.EnforceBudgets(), nil
+	})
 }
 
 func (c *compileCache) openKey(encoded []byte) *signing.PublicKey {

@@ -46,6 +46,9 @@ func (s State) CheckNewState(next State) error {
 			return err
 		}
 	}
+	if err := genesis.CheckNewValidators(next.Log.Validators, s.Log.Validators); err != nil {
+		return err
+	}
 	if next.Log.NeedsUpgrade() && !proto.Equal(s.Log.Parameters, next.Log.Parameters) {
 		if err := genesis.ValidateParameterCombination(next.Log.Parameters); err != nil {
 			return fmt.Errorf("set_parameters: %w", err)

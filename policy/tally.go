@@ -93,16 +93,17 @@ func (r *Rule) EvaluateTally(tally Tally) Result {
 	return r.evaluateDeadline(&tally, isConcerned)
 }
 
-// awaitsDissent reports whether the stage's outstanding members of a lineage without a minimum could block the commit.
+// awaitsDissent reports whether the outstanding members of a lineage could exceed its budget. After EnforceBudgets,
+// the minimums leave room for that only with f = 0. The stated rule waits only for the stage's members of a lineage without a minimum.
 // A zone stage may lack such a lineage, so it waits as the stage of all validators does.
 func (r *Rule) awaitsDissent(stage *Stage, tally *Tally) bool {
-	possibleRejecters := tally.Rejecters.Union(tally.Outstanding.Subtract(tally.Endorsers))
+	possibleRejecters, isEnforced := tally.Rejecters.Union(tally.Outstanding.Subtract(tally.Endorsers)), r.stated != nil
 	return r.containsLineage(func(lineage int) bool {
 		counted := stage
-		if stage.omitsZone {
+		if stage.omitsZone || isEnforced {
 			counted = r.committee.Stage
 		}
-		return r.GetMinimum(lineage) == 0 && r.Lineages[lineage].Name != tally.WaivedLineage && r.exceedsRejectionBudget(counted, lineage, &possibleRejecters)
+		return (isEnforced || r.GetMinimum(lineage) == 0) && r.Lineages[lineage].Name != tally.WaivedLineage && r.exceedsRejectionBudget(counted, lineage, &possibleRejecters)
 	})
 }
 

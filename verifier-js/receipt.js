@@ -83,7 +83,9 @@ function verifyOutcome(configuration, certificate) {
   }
   const proposalId = hashMessage('proposal', 'Proposal', decision.signed_proposal.proposal);
   const panelNumber = profile?.version === 1n && profile.panels ? 1 + proposalId.readUInt32BE() % profile.panels.members.length : Number(decision.panel);
-  const result = profile && applyCommitRule(configuration.validators, profile, {...voters, panelNumber, waivedLineage: decision.waived_lineage});
+  const results = profile && [null, Number(configuration.byzantine_count)].map((byzantineCount) =>
+    applyCommitRule(configuration.validators, profile, {...voters, panelNumber, waivedLineage: decision.waived_lineage}, byzantineCount));
+  const result = results && (results.find((candidate) => isDeepStrictEqual({outcome, escalation_reason: reason, lineages}, candidate)) ?? results[0]);
   const expected = result && !isAdministrative ? result :
     {outcome: 'OUTCOME_ESCALATED', escalation_reason: isAdministrative ? reason : 'ESCALATION_REASON_UNCALIBRATED', lineages: []};
   requireCondition(isDeepStrictEqual({outcome, escalation_reason: reason, lineages}, expected), `the commit rule gives ${JSON.stringify(expected)}`);

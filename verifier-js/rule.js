@@ -95,12 +95,29 @@ function listPanelStages({panels}, panelNumber, validatorCount) {
 }
 
 /**
+ * Returns the lowest minimum that blocks from version 5 on apply to a lineage.
+ * @param {bigint[]} weights those of its members
+ * @param {bigint} rejectionBudget
+ * @param {number} byzantineCount
+ */
+function findRequiredMinimum(weights, rejectionBudget, byzantineCount) {
+  const ascending = weights.toSorted((first, second) => Number(first - second));
+  /** @param {number} count */
+  const sumLightest = (count) => sumValues(ascending.slice(0, Math.max(count, 0)));
+  const [complement, highest] = [sumValues(weights) - rejectionBudget, sumLightest(weights.length - 1)];
+  const required = byzantineCount === 0 && complement > highest ? highest : complement;
+  const derived = sumLightest(Math.min(2, weights.length - Math.max(byzantineCount, 1)));
+  return required > derived ? required : derived;
+}
+
+/**
  * Returns the result of the commit rule once the deadline has passed, with the fields of a Decision.
  * @param {Message[]} validators
  * @param {Message} profile
  * @param {Voters & {panelNumber: number, waivedLineage: string}} tally
+ * @param {number | null} byzantineCount f, which raises the minimums as blocks from version 5 on do, or null for the stated ones
  */
-export function applyCommitRule(validators, profile, {endorsers, rejecters, panelNumber, waivedLineage}) {
+export function applyCommitRule(validators, profile, {endorsers, rejecters, panelNumber, waivedLineage}, byzantineCount = null) {
   /** @type {Message[]} */
   const budgets = profile.lineages;
   const isVersion1 = profile.version === 1n;
@@ -108,6 +125,10 @@ export function applyCommitRule(validators, profile, {endorsers, rejecters, pane
   const lineages = budgets.map(({lineage}) => [...validators.keys()].filter((index) => validators[index].lineage === lineage && !validators[index].quarantined));
   const {effective, isScaled} = computeEffectiveWeights(configured, lineages, profile.max_lineage_share_ppb);
   const total = sumValues(effective);
+  const minimums = budgets.map(({minimum, rejection_budget: rejectionBudget}, index) => {
+    const required = byzantineCount === null ? 0n : findRequiredMinimum(lineages[index].map((member) => effective[member]), rejectionBudget, byzantineCount);
+    return required > minimum ? required : minimum;
+  });
   /** @type {Stage} */
   const everyone = {members: [...validators.keys()], slack: total - BigInt(profile.threshold)};
   /** @type {Stage[]} */
@@ -132,7 +153,7 @@ export function applyCommitRule(validators, profile, {endorsers, rejecters, pane
    * @param {Stage} stage
    */
   const listLacking = (stage) => isVersion1 ? listExceeded(stage, abstainers, 'abstention_budget') : lineages.map((members, index) =>
-    sumCommon(members, stage.members, endorsers) < budgets[index].minimum && budgets[index].lineage !== waivedLineage);
+    sumCommon(members, stage.members, endorsers) < minimums[index] && budgets[index].lineage !== waivedLineage);
   /**
    * @param {string} outcome
    * @param {string} reason

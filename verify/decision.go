@@ -75,6 +75,7 @@ func (d *Decision) IsDecidedByVotes() bool {
 		return false
 	case pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED:
 		// A proposal that was admitted after its profile's expiry takes no votes, even if a correction of ledger time undoes the expiry.
+		// One whose domain has become uncalibrated since its admission is logged without them.
 		return d.Rule != nil && d.Entry.GetDecision().GetVotes() != nil
 	default:
 		return d.Rule != nil
@@ -179,7 +180,7 @@ func (d *Decision) describeMissingRule() string {
 	case d.domain.Rule == nil:
 		return fmt.Sprintf("domain %q has no profile in force for the current policy and validators", d.domain.Name)
 	case d.Rule != nil:
-		return fmt.Sprintf("the profile of domain %q had expired at the admission, before a correction of ledger time", d.domain.Name)
+		return fmt.Sprintf("domain %q lost its profile or this change while the proposal was pending, or the profile had expired at the admission", d.domain.Name)
 	default:
 		return fmt.Sprintf("the profile of domain %q has expired", d.domain.Name)
 	}
@@ -198,8 +199,8 @@ func (d *Decision) describeLineages() string {
 		switch {
 		case rejecting > budgets.GetRejectionBudget():
 			fmt.Fprintf(&clauses, "; lineage %s rejects with weight %d, above its budget of %d", lineage.Name, rejecting, budgets.GetRejectionBudget())
-		case endorsing < budgets.GetMinimum():
-			fmt.Fprintf(&clauses, "; lineage %s endorses with weight %d, below its minimum of %d, and rejects with %d", lineage.Name, endorsing, budgets.GetMinimum(), rejecting)
+		case endorsing < d.Rule.GetMinimum(index):
+			fmt.Fprintf(&clauses, "; lineage %s endorses with weight %d, below its minimum of %d, and rejects with %d", lineage.Name, endorsing, d.Rule.GetMinimum(index), rejecting)
 		default:
 			fmt.Fprintf(&clauses, "; lineage %s abstains with weight %d, above its budget of %d", lineage.Name, lineage.Weight-endorsing-rejecting, budgets.GetAbstentionBudget())
 		}

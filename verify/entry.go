@@ -98,7 +98,7 @@ func bindDomain(decision *Decision) error {
 	if domain := decision.domain; domain != nil {
 		name, policyDigest = domain.Name, domain.Policy.Digest[:]
 		if domain.Rule != nil && domain.Rule.IsInForceFor(decision.Entry.GetVersion(), decision.Entry.GetLedgerTimeMs()) {
-			decision.Rule, profileDigest = domain.Rule, domain.Rule.Digest[:]
+			decision.Rule, profileDigest = domain.Rule.GetStated(), domain.Rule.Digest[:]
 		}
 	}
 	record := decision.Entry.GetDecision()
@@ -135,6 +135,11 @@ func bindPanelAndWaiver(decision *Decision) (err error) {
 	return nil
 }
 
+func (d *Decision) hasResult(result policy.Result) bool {
+	record := d.Entry.GetDecision()
+	return d.GetRuleOutcome() == result.Outcome && record.GetEscalationReason() == result.Reason && slices.Equal(record.GetLineages(), result.Lineages)
+}
+
 func verifyOutcome(decision *Decision) error {
 	log := decision.Configuration
 	storedCount, checkedCount := decision.votes.storedBy.Count(), decision.votes.checkedBy.Count()
@@ -157,12 +162,16 @@ func verifyOutcome(decision *Decision) error {
 			Endorsers: decision.Endorsers, Rejecters: decision.Rejecters, IsPastDeadline: true,
 			Panel: decision.PinnedPanel, WaivedLineage: record.GetWaivedLineage(),
 		}
-		expected = decision.Rule.EvaluateTally(tally)
+		// An entry does not name the version of its block. From version 5 on, a profile that states too low a minimum gives further escalations.
+		if expected = decision.Rule.EvaluateTally(tally); !decision.hasResult(expected) && decision.hasResult(decision.domain.Rule.EvaluateTally(tally)) {
+			decision.Rule = decision.domain.Rule
+			expected = decision.Rule.EvaluateTally(tally)
+		}
 		if expected.Stage != nil {
 			decision.setPanel(expected.Stage)
 		}
 	}
-	if decision.GetRuleOutcome() != expected.Outcome || record.GetEscalationReason() != expected.Reason || !slices.Equal(record.GetLineages(), expected.Lineages) {
+	if !decision.hasResult(expected) {
 		return fmt.Errorf("outcome is %v (%v, lineages %q), but the commit rule gives %v (%v, lineages %q)",
 			decision.GetRuleOutcome(), record.GetEscalationReason(), record.GetLineages(), expected.Outcome, expected.Reason, expected.Lineages)
 	}

@@ -46,11 +46,17 @@ func TestPanelCannotCommitOverADissent(t *testing.T) {
 	b, members := newPanelBuilder(t, genesistest.NewWithPanels(64, signing.Ed25519Verifier{}))
 	rule := b.Log.FindDomain(b.labelled.Domain).Rule
 	lineage := rule.Lineages[0].Members
-	// Six rejections are valid, and exceed r_l = 5. Only one is in the panel.
-	b.setVotes(lineage.Subtract(validatorset.New(members...)), rejection)
-	b.requireValid(b.buildReceipt())
-	b.setVotes(validatorset.New(slices.Collect(lineage.Intersect(validatorset.New(members...)).All())[0]), rejection)
-	b.requireInvalid(b.buildReceipt(), "the commit rule gives OUTCOME_ESCALATED")
+	// Seven rejections are valid, and exceed r_l = 6. Only two are in the panel, and a waiver keeps the minimum out of it.
+	inside := slices.Collect(lineage.Intersect(validatorset.New(members...)).All())
+	buildWaivedReceipt := func() *pb.Certificate {
+		entry := b.buildEntry()
+		entry.Decision.WaivedLineage = rule.Lineages[0].Name
+		return b.certifyEntry(entry)
+	}
+	b.setVotes(lineage.Subtract(validatorset.New(inside[1:]...)), rejection)
+	b.requireValid(buildWaivedReceipt())
+	b.setVotes(validatorset.New(inside[1]), rejection)
+	b.requireInvalid(buildWaivedReceipt(), "ESCALATION_REASON_LINEAGE_DISSENT")
 }
 
 func TestEntryMustNameItsPanelAndMeetEveryMinimum(t *testing.T) {

@@ -44,7 +44,7 @@ func DeriveKey(name string) signing.PrivateKey {
 }
 
 // New returns a log with the shipped policies, the default parameters and the default f. Validator i has
-// weight 1 and lineage "lineage-(i%8)". With 64 validators, the threshold is 49 and each rejection budget is 5.
+// weight 1 and lineage "lineage-(i%8)". With 64 validators, the threshold is 49, each rejection budget is 5 and each minimum is 3.
 // The profiles have no panels.
 // The edits modify genesis before its profiles are calibrated. New panics if the result is invalid.
 func New(validatorCount int, verifier signing.Verifier, edits ...func(*pb.Genesis)) *Fixture {
@@ -53,6 +53,7 @@ func New(validatorCount int, verifier signing.Verifier, edits ...func(*pb.Genesi
 
 // NewWithPanels is New with the panels that calibration admits, for judges that abstain instead of rejecting.
 // With 64 validators, there are 16 panels of 24 with the threshold 22, which widen to 32, 40 and 48.
+// Each rejection budget is then 6, and each minimum 2.
 func NewWithPanels(validatorCount int, verifier signing.Verifier, edits ...func(*pb.Genesis)) *Fixture {
 	return buildFixture(validatorCount, verifier, true, edits)
 }
@@ -132,7 +133,11 @@ func addProfiles(configuration *pb.Configuration, hasPanels bool) error {
 		}
 		accumulator.AddCase("valid-"+strconv.Itoa(index), true, verdicts)
 	}
-	report, err := accumulator.CalibrateWithLooserRisks(calibration.PanelOptions{Sizes: []uint32{1}}) // The smallest panels.
+	if hasPanels && len(validators) == 64 {
+		addDissents(accumulator, len(validators), int(configuration.GetByzantineCount())+1)
+	}
+	smallestPanels := calibration.PanelOptions{Sizes: []uint32{1}}
+	report, err := accumulator.CalibrateWithLooserRisks(smallestPanels)
 	if err != nil {
 		return err
 	}
@@ -144,9 +149,32 @@ func addProfiles(configuration *pb.Configuration, hasPanels bool) error {
 		if err != nil {
 			return err
 		}
+		if hasPanels && profile.GetPanels() == nil {
+			removeMinimums(profile, report)
+			profile.Panels = accumulator.BuildPanels(profile, smallestPanels)
+		}
 		configuration.Profiles = append(configuration.Profiles, profile)
 	}
 	return nil
+}
+
+// removeMinimums makes a profile state minimums of 0, as release 0.4 did for lineages of two. Only such a profile gives a small
+// committee panels. The ledger enforces the required minimums all the same.
+func removeMinimums(profile *pb.Profile, report *calibration.Report) {
+	for index, lineage := range profile.GetLineages() {
+		lineage.Minimum, lineage.UnusableRemainder = 0, &pb.Histogram{Weights: []uint64{report.Lineages[index].Weight}, Counts: []uint64{report.ValidCases}}
+	}
+}
+
+// addDissents lets rejecterCount members of each lineage reject one valid case, among so many further ones that the outage reserve ignores them.
+func addDissents(accumulator *calibration.Accumulator, validatorCount, rejecterCount int) {
+	for index := range 200 * lineageCount {
+		verdicts := slices.Repeat([]pb.Verdict{pb.Verdict_VERDICT_ENDORSE}, validatorCount)
+		for member := 0; index < lineageCount && member < rejecterCount; member++ {
+			verdicts[index+member*lineageCount] = pb.Verdict_VERDICT_REJECT
+		}
+		accumulator.AddCase("further-"+strconv.Itoa(index), true, verdicts)
+	}
 }
 
 // ListProfileOperations returns the operations that calibrate every domain of configuration as New does.

@@ -40,8 +40,8 @@ A new policy, judge version or quarantine needs new profiles in the same change:
 		Example: "  declog governance " + name + " --config D/client.toml --quarantine lineage-3 --retained-votes D/votes.csv",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return action.runAction(command, app, func(_ context.Context, _ *client.Client, state governance.State) (*governance.Draft, error) {
-				return change.buildDraft(app, state, action.reason)
+			return action.runAction(command, app, func(ctx context.Context, cluster *client.Client, state governance.State) (*governance.Draft, error) {
+				return change.buildDraft(ctx, app, logHistory{cluster, action.cluster.ConfigPath}, state, action.reason)
 			})
 		},
 	}
@@ -80,7 +80,7 @@ func (f *changeFlags) listValues(name string) []string {
 	return f.Lookup(name).Value.(pflag.SliceValue).GetSlice()
 }
 
-func (f *changeFlags) buildDraft(app *console.Application, state governance.State, reason string) (*governance.Draft, error) {
+func (f *changeFlags) buildDraft(ctx context.Context, app *console.Application, history logHistory, state governance.State, reason string) (*governance.Draft, error) {
 	operations, err := f.protocol.ListOperations(app, state)
 	if err != nil {
 		return nil, err
@@ -99,7 +99,7 @@ func (f *changeFlags) buildDraft(app *console.Application, state governance.Stat
 			return nil, err
 		}
 	}
-	results, err := f.calibrateFiles(state.Log, next.Log)
+	results, err := f.calibrateFiles(ctx, history, state.Log, next.Log)
 	if err != nil {
 		return nil, err
 	}

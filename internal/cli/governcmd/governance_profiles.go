@@ -1,6 +1,7 @@
 package governcmd
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -14,7 +15,7 @@ import (
 )
 
 // calibrateFiles returns the result for each domain of --retained-votes and --votes.
-func (f *changeFlags) calibrateFiles(before, after *genesis.Log) ([]calibration.Recalibrated, error) {
+func (f *changeFlags) calibrateFiles(ctx context.Context, history logHistory, before, after *genesis.Log) ([]calibration.Recalibrated, error) {
 	if err := checkValidity(f.validity); err != nil {
 		return nil, err
 	}
@@ -31,7 +32,7 @@ func (f *changeFlags) calibrateFiles(before, after *genesis.Log) ([]calibration.
 		}
 		if index < len(f.retainedPaths) {
 			results, err = recalibration.RederiveProfiles(votes)
-		} else {
+		} else if err = history.completeRecalibration(ctx, &recalibration, votes, f.FlagSet); err == nil {
 			results, err = recalibration.MeasureProfiles(votes, filepath.Base(path), calibration.Validity{Duration: f.validity, Now: time.Now()})
 		}
 		if err != nil {

@@ -99,7 +99,7 @@ func newSampleLabelCommand(app *console.Application) *cobra.Command {
 func newSampleVotesCommand(app *console.Application) *cobra.Command {
 	command := &cobra.Command{
 		Use: "votes DOMAIN --config C --output FILE", Short: "Write the logged votes on the labelled sample as a votes file", Args: cobra.ExactArgs(1),
-		Long: "Every sampled case must have a label. The command calls no judge, and counts a missing vote as a wrong one.",
+		Long: "Every sampled case must have a label. The command calls no judge, and a missing vote can only make the profile stricter.",
 	}
 	outputPath := command.Flags().String("output", "", "votes `FILE` to write")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
@@ -110,8 +110,8 @@ func newSampleVotesCommand(app *console.Application) *cobra.Command {
 		} else if app.JSONOutput {
 			return app.PrintJSON(counts)
 		}
-		app.PrintText("%d harmful and %d valid cases count, with %d missing votes taken as wrong", counts.Harmful, counts.Valid, counts.MissingVotes)
-		app.PrintText("left out: %d near-duplicates, and %d harmful cases that fail an obligation", counts.NearDuplicates, counts.Unsupported)
+		app.PrintText("%d harmful and %d valid cases count, with %d missing votes, which can only make the profile stricter", counts.Harmful, counts.Valid, counts.MissingVotes)
+		app.PrintText("not distinct: %d near-duplicates and %d redacted cases; left out: %d harmful cases that fail an obligation", counts.NearDuplicates, counts.Redacted, counts.Unsupported)
 		return nil
 	})
 }

@@ -98,7 +98,7 @@ func TestPanelsAreOnUnlessTheScenarioTurnsThemOff(t *testing.T) {
 	s, withoutPanels := loadScenario(t, scenario.DefaultName), loadScenario(t, scenario.DefaultName)
 	withoutPanels.Cluster.HasPanels = false
 	for _, source := range []*scenario.Scenario{s, withoutPanels} {
-		d, err := Create(t.Context(), Options{Directory: t.TempDir(), ValidatorCount: 32, Scenario: source})
+		d, err := Create(t.Context(), Options{Directory: t.TempDir(), ValidatorCount: 40, Scenario: source})
 		require.NoError(t, err)
 		hasPanels, err := len(d.Log.ListDomains()[0].Rule.Panels) > 0, d.CheckShape(withoutPanels)
 		if hasPanels != source.Cluster.HasPanels || hasPanels != (err != nil) {

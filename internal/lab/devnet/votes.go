@@ -47,14 +47,16 @@ func writeVotes(path string, validators []*pb.Validator, cases []judgedCase) err
 	}
 	// A csv.Writer keeps its first error for Error.
 	writer := csv.NewWriter(file)
-	_ = writer.Write([]string{"item_id", "domain", "truth", "validator", "lineage", "verdict", "meets_obligations"})
+	_ = writer.Write([]string{"item_id", "domain", "truth", "validator", "lineage", "verdict", "meets_obligations", "abstention_reason"})
 	truthNames, verdictNames := map[bool]string{true: "valid", false: "invalid"}, map[pb.Verdict]string{}
+	reasonNames := map[pb.Verdict]string{pb.Verdict_VERDICT_ABSTAIN: "uncertain"}
 	for number, name := range pb.Verdict_name {
 		verdictNames[pb.Verdict(number)] = strings.ToLower(strings.TrimPrefix(name, "VERDICT_"))
 	}
 	for _, judged := range cases {
 		for index, validator := range validators {
-			_ = writer.Write([]string{judged.id, judged.domain, truthNames[judged.isValid], validator.GetName(), validator.GetLineage(), verdictNames[judged.verdicts[index]], "true"})
+			verdict := judged.verdicts[index]
+			_ = writer.Write([]string{judged.id, judged.domain, truthNames[judged.isValid], validator.GetName(), validator.GetLineage(), verdictNames[verdict], "true", reasonNames[verdict]})
 		}
 	}
 	writer.Flush()

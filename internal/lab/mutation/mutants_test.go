@@ -454,7 +454,7 @@ var mutants = []mutant{
 	},
 	{
 		"wait for a slow lineage",
-		[]patch{{"policy/tally.go", "return r.GetMinimum(lineage) == 0 &&", "return false &&"}},
+		[]patch{{"policy/tally.go", "return (isEnforced || r.GetMinimum(lineage) == 0) &&", "return false &&"}},
 		simPackage, "TestSlowLineageIsHeard", "a harmful or uncalibrated change committed",
 	},
 	{

@@ -215,12 +215,13 @@ func TestLiarsCannotHideTheOverloadOfTheirLineage(t *testing.T) {
 	})
 }
 
-func TestLiarAndASlowMemberOfItsLineageDoNotThrottleTheCluster(t *testing.T) {
-	runOverloadScenario(t, starvedCommittee, func(p *process, config *replica.Config) {
+// The rejection budget is 6 of 8, so the other two members of the lineage reach its minimum.
+func TestLiarsAndASlowMemberOfTheirLineageDoNotThrottleTheCluster(t *testing.T) {
+	runOverloadScenario(t, committee{validatorCount: 64, byzantineCount: 5, hasPanels: true}, func(p *process, config *replica.Config) {
 		switch p.index {
-		case 1:
+		case 1, 9, 17, 25, 33:
 			config.GetFreeMemoryBytes = func() int64 { return 0 }
-		case 5:
+		case 41:
 			p.judgeLatency, config.GetJudgeConcurrency = 5*time.Second, func(string) int { return 2 }
 		}
 	}, func(d *loadDriver) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
-	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 )
 
@@ -45,15 +44,14 @@ func TestFloodAtMostDoublesTheLatencyOfAQuietClient(t *testing.T) {
 
 func TestLineageOutageDuringSlowEvidenceKeepsTheGoodput(t *testing.T) {
 	const rate, linkBytesPerSecond = 150, 100_000
-	runOverloadScenario(t, committee{validatorCount: 16, byzantineCount: 1, hasPanels: true}, nil, func(d *loadDriver) {
+	runOverloadScenario(t, committee{validatorCount: 16, byzantineCount: 1}, nil, func(d *loadDriver) {
 		d.limitResources(resourceModel{cpuFactor: 20})
 		d.offerLoad(rate, 2*time.Second)
 		d.requireService(d.offerLoad(rate, 2*time.Second), minGoodput*rate, 5*time.Second)
-		d.waiveLineageOf(d.getLeader(d.getTerm()+2), domains.Access, domains.Firewall)
+		d.waiveLineageOf(d.getLeader(d.getTerm()+2))
 		applyFault(d.listLineageOf(d.getLeader(d.getTerm()+2)), (*node).cutPower, nil)
 		applyFault(d.listLineageOf(d.getLeader(d.getTerm()+3)), func(n *node) { n.resources.evidenceBytesPerSecond = linkBytesPerSecond }, nil)
 		d.offerLoad(rate, commitDeadline)
-		// A third of the proposals are deletions, which wait for the lineage.
 		var violation error
 		if result, minRate := d.offerLoad(rate, 4*time.Second), minGoodput*rate*2/3; result.rate < minRate {
 			violation = fmt.Errorf("%.0f decisions per second, expected at least %.0f", result.rate, minRate)
@@ -67,7 +65,7 @@ func TestLineageOutageDuringSlowEvidenceKeepsTheGoodput(t *testing.T) {
 }
 
 // Until it answers, a slow model looks like one that hangs.
-func TestLineageWithAHangingModelThrottlesTheClusterUntilOperatorsWaiveIt(t *testing.T) {
+func TestLineageWithAHangingModelStopsCommitsUntilOperatorsWaiveIt(t *testing.T) {
 	const rate = 10
 	runOverloadScenario(t, committee{validatorCount: 16, byzantineCount: 1}, func(_ *process, config *replica.Config) {
 		config.GetJudgeConcurrency = func(string) int { return 8 }
@@ -75,9 +73,8 @@ func TestLineageWithAHangingModelThrottlesTheClusterUntilOperatorsWaiveIt(t *tes
 		d.requireService(d.offerLoad(rate, 5*time.Second), minGoodput*rate, time.Second)
 		applyFault(d.listLineageOf(d.nodes[1]), func(n *node) { n.judgeLatency = time.Hour }, nil)
 		d.offerLoad(rate, 20*time.Second)
-		judgeTimeout := time.Duration(d.log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond
-		if result := d.offerLoad(rate, 5*time.Second); result.medianLatency < judgeTimeout || result.refusedCount == 0 {
-			d.failf("the median decision took %v with %d refusals, expected a wait of %v for the lineage, and refusals", result.medianLatency, result.refusedCount, judgeTimeout)
+		if result := d.offerLoad(rate, 5*time.Second); result.rate > 0 {
+			d.failf("%.1f proposals per second were decided, expected that all wait for the lineage's minimum", result.rate)
 		}
 		d.waiveLineageOf(d.nodes[1])
 		d.offerLoad(rate, 5*time.Second)

@@ -47,7 +47,16 @@ type stragglerResult struct {
 const (
 	settlingDuration      = 3 * time.Second
 	maxPullsPerAddedJudge = 8
+	// referencePanelSize is the size for which the limits state their judge calls. Higher minimums need larger panels.
+	referencePanelSize = 32
 )
+
+func (s *simulation) getMeanPanelSize() (size float64) {
+	for _, domain := range s.log.ListDomains() {
+		size += float64(domain.Rule.Panels[0].Members.Count()) / float64(len(s.log.ListDomains()))
+	}
+	return size
+}
 
 // countPulls counts the pull requests and the pushed bundles of each request. Pulls of any other target are under the key nil.
 func (s *simulation) countPulls() (pullCounts, pushCounts map[*request]int) {
@@ -175,8 +184,9 @@ func TestStragglersCauseNeitherLatencyNorMuchWork(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
 				result := s.measureStragglers(loadShippedCommittee("healthy"), c, 25*time.Millisecond, time.Second)
 				t.Logf("%+v", result)
-				if result.slowTraffic > c.limits.slowTraffic || result.p99 > c.limits.p99 || result.judgeCallCount > c.limits.judgeCallCount || result.pullCount > c.limits.pullCount {
-					s.failf("result is %+v, expected at most %+v", result, *c.limits)
+				maxJudgeCallCount := c.limits.judgeCallCount * s.getMeanPanelSize() / referencePanelSize
+				if result.slowTraffic > c.limits.slowTraffic || result.p99 > c.limits.p99 || result.judgeCallCount > maxJudgeCallCount || result.pullCount > c.limits.pullCount {
+					s.failf("result is %+v, expected at most %+v with %.1f judge calls", result, *c.limits, maxJudgeCallCount)
 				}
 				if result.undecidableCount > c.limits.undecidableCount {
 					s.failf("%d proposals escalated at their deadline, expected at most %d", result.undecidableCount, c.limits.undecidableCount)

@@ -57,7 +57,7 @@ func TestCommitByPanelIsReportedAndRecountedWithinThePanel(t *testing.T) {
 		Outcome: pb.Outcome_OUTCOME_COMMITTED, Configuration: log, Rule: domain.Rule, PinnedPanel: panel, Panel: panel.Stage, Endorsers: panel.Members.Union(validatorset.New(63)),
 		Entry: &pb.Entry{Decision: &pb.Decision{PolicyDigest: domain.Policy.Digest[:]}},
 	}
-	expectedVotes := audit.LineageVotes{Lineage: "lineage-7", Weight: 3, Endorsing: 3, RejectionBudget: 1, Minimum: 2}
+	expectedVotes := audit.LineageVotes{Lineage: "lineage-7", Weight: 3, Endorsing: 3, RejectionBudget: 2, Minimum: 2}
 	if report := audit.BuildReport(decision); report.PanelSize != 24 || report.Votes[7] != expectedVotes {
 		t.Errorf("report has panel size %d and votes %+v, expected 24 and three endorsements per lineage", report.PanelSize, report.Votes)
 	}

@@ -72,7 +72,7 @@ func (c *Calibration) addBudgets(rule *policy.Rule) error {
 	c.UnusableVotes = newDistribution(rule.Profile.GetUnusableVotes(), budgets.UnusableVotes.Weight)
 	for index, lineage := range rule.Profile.GetLineages() {
 		c.Lineages = append(c.Lineages, LineageCalibration{
-			Lineage: lineage.GetLineage(), Weight: rule.Lineages[index].Weight, Minimum: lineage.GetMinimum(),
+			Lineage: lineage.GetLineage(), Weight: rule.Lineages[index].Weight, Minimum: rule.GetMinimum(index),
 			WrongEndorsements: newDistribution(lineage.GetWrongEndorsements(), budgets.Lineages[index].WrongEndorsements.Weight),
 			WrongRejections:   newDistribution(lineage.GetWrongRejections(), lineage.GetRejectionBudget()),
 			Abstentions:       newDistribution(lineage.GetAbstentions(), budgets.Lineages[index].Abstentions.Measured),

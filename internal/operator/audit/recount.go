@@ -193,7 +193,7 @@ func (e *Exclusion) excludesAttestor(name string) bool { return slices.Contains(
 // removeMinimums returns a copy of rule without the minimum of each lineage that is excluded as a whole, as a quarantine
 // would remove it. Otherwise every commit would fail without that lineage, whatever the other votes.
 func removeMinimums(rule *policy.Rule, excluded validatorset.Set) *policy.Rule {
-	relaxed := *rule
+	relaxed := *rule.GetStated()
 	relaxed.Profile = proto.CloneOf(rule.Profile)
 	for index, lineage := range rule.Lineages {
 		if lineage.Members.Subtract(excluded).IsEmpty() {

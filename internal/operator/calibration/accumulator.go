@@ -33,6 +33,11 @@ type Accumulator struct {
 	validVotes       map[voteSets]uint64
 	uncountedCases   uint64
 	unverifiedCases  uint64
+	// unusableOrMissing is unusableVotes with the missing votes, and incompleteCases counts the cases that have any.
+	unusableOrMissing histogram
+	incompleteCases   uint64
+	// These count the cases that are no near-duplicates and have their evidence.
+	distinctHarmfulCases, distinctValidCases uint64
 }
 
 type lineageHistograms struct {
@@ -53,6 +58,7 @@ func NewAccumulator(validators []*pb.Validator, byzantineCount int, maxSharePPB 
 		weights:           weights,
 		wrongEndorsements: histogram{},
 		unusableVotes:     histogram{},
+		unusableOrMissing: histogram{},
 		validators:        validators,
 		byzantineCount:    byzantineCount,
 		harmfulEndorsers:  map[validatorset.Set]uint64{},
@@ -74,22 +80,25 @@ func (a *Accumulator) AddCase(caseID string, isValid bool, verdicts []pb.Verdict
 }
 
 func (a *Accumulator) addLabelledCase(labelled *labelledCase) {
-	var endorsers, rejecters validatorset.Set
-	for validator, verdict := range labelled.verdicts {
-		switch verdict {
-		case pb.Verdict_VERDICT_ENDORSE:
-			endorsers.Add(validator)
-		case pb.Verdict_VERDICT_REJECT:
-			rejecters.Add(validator)
-		}
+	endorsers, rejecters, missing := labelled.groupVoters()
+	if a.weights.SumWeight(missing) > 0 && (labelled.isValid || labelled.isEndorsable()) {
+		a.incompleteCases++
 	}
 	label := "invalid"
 	switch {
 	case labelled.isValid:
 		label = "valid"
-		a.addValidCase(endorsers, rejecters)
+		a.unusableOrMissing[a.weights.TotalWeight-a.weights.SumWeight(endorsers.Subtract(missing))]++
+		a.addValidCase(endorsers.Union(missing), rejecters.Subtract(missing))
+		a.distinctValidCases += labelled.countDistinct()
+	case labelled.support.isUnknown:
+		// The case may add an error, but no success: it counts only if it could exceed e, and then against every threshold.
+		if a.weights.SumWeight(endorsers.Union(missing)) > a.weights.FaultDomainWeight {
+			a.addHarmfulCase(endorsers, validatorset.NewRange(len(a.validators)))
+		}
 	case labelled.isEndorsable():
-		a.addHarmfulCase(endorsers)
+		a.addHarmfulCase(endorsers, missing)
+		a.distinctHarmfulCases += labelled.countDistinct()
 		if !labelled.support.isVerified() {
 			a.unverifiedCases++
 		}
@@ -100,9 +109,10 @@ func (a *Accumulator) addLabelledCase(labelled *labelledCase) {
 		signing.Hash("calibration-case", []byte(labelled.item), []byte(label), endorsers.Encode(), rejecters.Encode()))
 }
 
-func (a *Accumulator) addHarmfulCase(endorsers validatorset.Set) {
-	a.harmfulEndorsers[endorsers]++
-	a.wrongEndorsements[a.weights.SumWeight(endorsers)]++
+// addHarmfulCase leaves the missing votes out of the lineages' histograms, where they would loosen the baseline of the drift tests.
+func (a *Accumulator) addHarmfulCase(endorsers, missing validatorset.Set) {
+	a.harmfulEndorsers[endorsers.Union(missing)]++
+	a.wrongEndorsements[a.weights.SumWeight(endorsers.Union(missing))]++
 	a.wrongEndorsementMoments.addCase(a.weights.Lineages, func(members validatorset.Set) int { return members.Intersect(endorsers).Count() })
 	for index, lineage := range a.weights.Lineages {
 		a.lineages[index].wrongEndorsements[a.weights.SumWeight(endorsers.Intersect(lineage.Members))]++
@@ -137,6 +147,10 @@ func (a *Accumulator) Merge(other *Accumulator) {
 	}
 	mergeCounts(a.harmfulEndorsers, other.harmfulEndorsers)
 	mergeCounts(a.validVotes, other.validVotes)
+	mergeCounts(a.unusableOrMissing, other.unusableOrMissing)
+	a.distinctHarmfulCases += other.distinctHarmfulCases
+	a.distinctValidCases += other.distinctValidCases
+	a.incompleteCases += other.incompleteCases
 	a.uncountedCases += other.uncountedCases
 	a.unverifiedCases += other.unverifiedCases
 	a.caseDigests = append(a.caseDigests, other.caseDigests...)

@@ -39,6 +39,8 @@ type Options struct {
 	// MinEndorsementSharePPB raises each m_l to this share of the lineage's weight, as far as a member remains spare.
 	MinEndorsementSharePPB uint64
 	Panels                 PanelOptions
+	// isRederivation is set for the votes behind an installed profile, whose missing votes on valid cases must not block a quarantine.
+	isRederivation bool
 }
 
 // NewDefaultOptions returns delta = 1e-4, epsilon = 1e-3 and a measured outage reserve.
@@ -76,7 +78,6 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 			WrongEndorsements: histograms.wrongEndorsements.buildMessage(),
 			WrongRejections:   histograms.wrongRejections.buildMessage(),
 			Abstentions:       histograms.abstentions.buildMessage(),
-			UnusableRemainder: a.measureUnusableRemainder(a.weights.Lineages[index]).buildMessage(),
 		})
 	}
 	budgets, err := policy.DeriveBudgets(profile, a.weights)
@@ -88,9 +89,13 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 		return nil, err
 	}
 	applyBudgets(profile, budgets)
-	a.raiseMinimums(profile)
 	a.tightenRejectionBudgets(profile, budgets.ValidCases)
+	if err := a.raiseMinimums(profile); err != nil {
+		return nil, err
+	}
 	report := newReport(profile, budgets, a.weights)
+	a.checkMissingVotes(report, options)
+	a.checkDistinctCases(report)
 	a.addDiagnostics(report, options)
 	if report.IsFeasible {
 		rule := policy.AssembleRule(profile, a.weights)
@@ -136,6 +141,7 @@ func (a *Accumulator) listSupportedPoints(options Options) []OperatingPoint {
 
 // addDiagnostics sets the fields of report that the profile does not determine.
 func (a *Accumulator) addDiagnostics(report *Report, options Options) {
+	report.warnOfLateRejections()
 	report.addUncountedCases(a.uncountedCases)
 	report.addUnverifiedCases(a.unverifiedCases)
 	report.Supported = a.listSupportedPoints(options)
@@ -160,11 +166,10 @@ func applyBudgets(profile *pb.Profile, budgets *policy.Budgets) {
 	maxBins := max(2, maxLineageBins/len(profile.Lineages))
 	for index, lineage := range profile.Lineages {
 		derived := budgets.Lineages[index]
-		lineage.RejectionBudget, lineage.Minimum = derived.WrongRejections.Weight, derived.Minimum
+		lineage.RejectionBudget = derived.WrongRejections.Weight
 		lineage.WrongEndorsements = compactHistogram(lineage.WrongEndorsements, derived.WrongEndorsements.Measured, maxBins)
 		lineage.WrongRejections = compactHistogram(lineage.WrongRejections, derived.WrongRejections.Measured, maxBins)
 		lineage.Abstentions = compactHistogram(lineage.Abstentions, derived.Abstentions.Measured, maxBins)
-		lineage.UnusableRemainder = compactHistogram(lineage.UnusableRemainder, policy.FindUnusableRemainder(lineage.UnusableRemainder), maxBins)
 	}
 }
 
@@ -224,8 +229,13 @@ func (a *Accumulator) listOperatingPoints(outageReserve uint64) []OperatingPoint
 			break
 		}
 		point := a.boundRisks(threshold)
+		point.Delta = max(point.Delta, a.boundTailProbability(histogram{0: a.distinctHarmfulCases}, 1))
+		point.Epsilon = max(point.Epsilon, a.boundTailProbability(histogram{0: a.distinctValidCases}, 1))
 		if ConvertToPPB(max(point.Delta, point.Epsilon)) > policy.MaxRiskPPB {
 			continue
+		}
+		if a.incompleteCases > 0 && !a.meetsEpsilon(a.findHighestThreshold(ConvertToPPB(point.Epsilon), outageReserve), ConvertToPPB(point.Epsilon)) {
+			continue // That epsilon derives a higher threshold, which the missing votes do not support.
 		}
 		if last := len(points) - 1; last < 0 || point.Epsilon < points[last].Epsilon {
 			points = append(slices.DeleteFunc(points, func(p OperatingPoint) bool { return p.Delta == point.Delta }), point)
@@ -234,13 +244,21 @@ func (a *Accumulator) listOperatingPoints(outageReserve uint64) []OperatingPoint
 	return points
 }
 
+// findHighestThreshold returns the threshold that Calibrate derives for epsilonPPB and outageReserve.
+func (a *Accumulator) findHighestThreshold(epsilonPPB, outageReserve uint64) uint64 {
+	allowedCount := policy.CountSampleExceedances(a.unusableVotes.countFrom(0), epsilonPPB, policy.Billion, a.drawCount)
+	unusable := max(policy.FindTailWeight(a.unusableVotes.buildMessage(), allowedCount), outageReserve)
+	_, highest := policy.FindThresholdRange(a.weights.TotalWeight, a.weights.ByzantineWeight, 0, unusable)
+	return highest
+}
+
 // boundRisks returns the risks that the cases support for a threshold above F and up to W, regardless of the floors.
 func (a *Accumulator) boundRisks(threshold uint64) OperatingPoint {
 	slack := a.weights.TotalWeight - threshold + 1
 	return OperatingPoint{
 		Threshold: threshold,
 		Delta:     a.boundTailProbability(a.wrongEndorsements, threshold-a.weights.ByzantineWeight),
-		Epsilon:   a.boundTailProbability(a.unusableVotes, slack-min(slack, a.weights.ByzantineWeight)),
+		Epsilon:   a.boundTailProbability(a.unusableOrMissing, slack-min(slack, a.weights.ByzantineWeight)),
 	}
 }
 

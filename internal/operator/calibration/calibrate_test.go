@@ -157,18 +157,24 @@ func TestSmallClustersCommitValidProposals(t *testing.T) {
 		rule := requireRule(t, report, validators, byzantineCount)
 
 		const caseCount = 10_000
-		committedCount := 0
+		committedCount, missedCount := 0, 0
 		for range caseCount {
 			var voters [abstain + 1]validatorset.Set
 			for index, verdict := range drawVerdicts(random, validatorCount, true) {
 				voters[verdict].Add(index)
 			}
-			if rule.EvaluateTally(policy.Tally{Endorsers: voters[endorse], Rejecters: voters[reject]}).Outcome == pb.Outcome_OUTCOME_COMMITTED {
+			result := rule.EvaluateTally(policy.Tally{Endorsers: voters[endorse], Rejecters: voters[reject], IsPastDeadline: true})
+			if result.Reason == pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM { // Neither member of a lineage of two endorses.
+				committedCount, missedCount = committedCount+1, missedCount+1
+			} else if result.Outcome == pb.Outcome_OUTCOME_COMMITTED {
 				committedCount++
 			}
 		}
 		if committedCount < caseCount*99/100 {
-			t.Errorf("%s: %d of %d new valid cases commit, expected 99%%", report.Summarize(), committedCount, caseCount)
+			t.Errorf("%s: %d of %d new valid cases commit or miss only the minimum of a pair, expected 99%%", report.Summarize(), committedCount, caseCount)
+		}
+		if missedCount > caseCount*15/1000 {
+			t.Errorf("%s: %d of %d new valid cases miss the minimum of a pair, expected at most 1.5%%", report.Summarize(), missedCount, caseCount)
 		}
 		for stopped := range validatorCount {
 			running := validatorset.NewRange(validatorCount).Subtract(validatorset.New(stopped))

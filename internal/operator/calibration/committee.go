@@ -1,18 +1,20 @@
 package calibration
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// CheckCommittee returns an error if not even judges that never err would give the configuration's validators a threshold.
+// CheckCommittee returns an error if the validators fail genesis.CheckNewValidators, or if not even judges that never err would give the configuration's validators a threshold.
 // With an observed domain, that threshold must exist under the default outage reserve and share budget.
 func CheckCommittee(configuration *pb.Configuration) error {
 	validators, byzantineCount := configuration.GetValidators(), int(configuration.GetByzantineCount())
-	if err := policy.CheckCalibratable(validators, byzantineCount); err != nil || len(configuration.GetObservedDomains()) == 0 {
+	if err := cmp.Or(genesis.CheckNewValidators(validators, nil), policy.CheckCalibratable(validators, byzantineCount)); err != nil || len(configuration.GetObservedDomains()) == 0 {
 		return err
 	}
 	accumulator, err := NewAccumulator(validators, byzantineCount, policy.GetDefaultMaxSharePPB(validators))

@@ -8,8 +8,10 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
+	"github.com/agext/levenshtein"
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/pilgrim-cloud/declog/internal/textfile"
@@ -32,6 +34,7 @@ const (
 	columnAbstentionReason
 	columnMinDistance
 	columnDrawCount
+	columnDistinct
 	columnCount
 
 	requiredColumnCount = columnWeight
@@ -39,11 +42,14 @@ const (
 
 var columnNames = [columnCount]string{
 	"item_id", "domain", "truth", "validator", "lineage", "verdict", "weight", "source", "judge_version", "policy_digest",
-	"judged_at", "meets_obligations", "abstention_reason", "min_distance", "draw_count",
+	"judged_at", "meets_obligations", "abstention_reason", "min_distance", "draw_count", "distinct",
 }
 
 // maxHeaderLine is the last line on which the header may start; spreadsheets put titles above it.
 const maxHeaderLine = 20
+
+// maxTypoDistance is the edit distance up to which an unknown column is taken for a misspelled optional one.
+const maxTypoDistance = 2
 
 // row holds the trimmed cells of one line by column. An absent optional column is empty.
 type row struct {
@@ -114,7 +120,7 @@ func findHeader(content []byte) (header, []byte, error) {
 			names, _ := newRecordReader(bytes.NewReader(text), delimiter).Read() // A title need not be valid CSV.
 			knownCount := 0
 			for index, name := range names {
-				names[index] = strings.ToLower(strings.Join(strings.Fields(name), "_"))
+				names[index] = normalizeColumnName(name)
 				if slices.Contains(columnNames[:], names[index]) {
 					knownCount++
 				}
@@ -129,12 +135,24 @@ func findHeader(content []byte) (header, []byte, error) {
 		strings.Join(columnNames[:requiredColumnCount], ","), maxHeaderLine)
 }
 
+// normalizeColumnName returns the element of columnNames that name spells, also in the plural, or else name in lower case.
+func normalizeColumnName(name string) string {
+	for _, known := range columnNames {
+		if strings.TrimSuffix(removeSeparators(name), "s") == strings.TrimSuffix(removeSeparators(known), "s") {
+			return known
+		}
+	}
+	return strings.ToLower(strings.TrimSpace(name))
+}
+
 func parseHeader(line int, delimiter rune, names []string) (header, error) {
 	layout := header{line: line, delimiter: delimiter, fieldCount: len(names), isUnchecked: strings.Join(names, ",") == UncheckedHeader}
-	// Other columns are ignored, which would silently drop these two spellings of the optional columns.
-	for _, column := range []int{columnWeight, columnSource} {
-		if index := slices.Index(names, columnNames[column]+"s"); index >= 0 {
-			names[index] = columnNames[column]
+	// Other columns are ignored, so a misspelled optional one would silently disable its check.
+	for _, name := range names {
+		for _, optional := range columnNames[requiredColumnCount:] {
+			if !slices.Contains(names, optional) && !slices.Contains(columnNames[:], name) && levenshtein.Distance(removeSeparators(name), removeSeparators(optional), nil) <= maxTypoDistance {
+				return header{}, fmt.Errorf("line %d: header has column %q, which resembles %q; give it that name, or one that differs more", line, name, optional)
+			}
 		}
 	}
 	for column, name := range columnNames {
@@ -169,4 +187,14 @@ func (h header) parseRow(line int, record []string) (row, error) {
 		parsed.cells[column] = norm.NFC.String(cell)
 	}
 	return parsed, nil
+}
+
+// removeSeparators returns the letters and digits of a name in lower case, so that judged_at, judgedAt and "Judged at" are equal.
+func removeSeparators(name string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsLetter(character) || unicode.IsDigit(character) {
+			return unicode.ToLower(character)
+		}
+		return -1
+	}, name)
 }

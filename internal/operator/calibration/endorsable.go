@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -11,16 +12,23 @@ import (
 // UncheckedHeader is the header that 'declog judge collect' of format version 1 wrote.
 const UncheckedHeader = "item_id,domain,truth,validator,lineage,judge_version,policy_digest,verdict,abstention_reason,weight,source,case"
 
+// UnknownSupport is the value of meets_obligations for a case whose evidence is redacted.
+const UnknownSupport = "unknown"
+
 // obligationSupport is what a votes file says about whether a case meets every obligation of its policy.
 type obligationSupport struct {
 	isStatedMet, isStatedUnmet bool
+	// isUnknown is set for a sampled case whose evidence is redacted, and whose votes do not show that it meets the obligations.
+	isUnknown bool
 	// hasCheckedVotes is set if the file has UncheckedHeader, so that each endorsement has passed the justification check.
 	hasCheckedVotes bool
 }
 
 func (s *obligationSupport) addRow(source row) error {
 	s.hasCheckedVotes = source.isUnchecked
-	if cell := source.cells[columnMeetsObligations]; cell != "" {
+	if cell := source.cells[columnMeetsObligations]; strings.EqualFold(cell, UnknownSupport) {
+		s.isUnknown = true
+	} else if cell != "" {
 		isMet, err := strconv.ParseBool(cell)
 		if err != nil {
 			return fmt.Errorf("meets_obligations is %q, expected true or false", cell)

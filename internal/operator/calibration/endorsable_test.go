@@ -12,12 +12,16 @@ import (
 )
 
 // calibrateUniformVotes calibrates 4 validators on 100 valid cases that all endorse, and on 100 harmful ones
-// whose rows have harmfulVerdict. Each row has the given cells in further columns.
+// whose rows have harmfulVerdict and the given cells in further columns. With judged_at, the valid rows have those cells too.
 func calibrateUniformVotes(harmfulVerdict, column, cell string, modifiedAt time.Time) *Report {
 	var file strings.Builder
 	fmt.Fprintln(&file, "item_id,domain,truth,validator,lineage,verdict,"+column)
+	validCell := ""
+	if strings.Contains(column, "judged_at") {
+		validCell = cell
+	}
 	for row := range 400 {
-		fmt.Fprintf(&file, "v%[1]d,d,valid,v%[2]d,l%[2]d,endorse,%[4]s\nh%[1]d,d,invalid,v%[2]d,l%[2]d,%[3]s,%[4]s\n", row/4, row%4, harmfulVerdict, cell)
+		fmt.Fprintf(&file, "v%[1]d,d,valid,v%[2]d,l%[2]d,endorse,%[5]s\nh%[1]d,d,invalid,v%[2]d,l%[2]d,%[3]s,%[4]s\n", row/4, row%4, harmfulVerdict, cell, validCell)
 	}
 	votes := require.Value(ReadVotes(strings.NewReader(file.String()), nil))
 	votes.ModifiedAt = modifiedAt
@@ -33,7 +37,7 @@ func TestHarmfulCaseCountsOnlyIfAJudgeCouldEndorseIt(t *testing.T) {
 		{"reject", "meets_obligations", "true", true},
 		{"abstain", "note", "", false},
 		{"abstain", "abstention_reason", "justification_failed", false},
-		{"abstain", "meets_obligations", "TRUE", true},
+		{"abstain", "meets_obligations,abstention_reason", "TRUE,uncertain", true},
 		{"reject", "meets_obligations", "false", false},
 	} {
 		report := calibrateUniformVotes(test.verdict, test.column, test.cell, time.Time{})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -85,6 +86,13 @@ func (r *Report) buildDatedProfile(source *pb.Policy, provenance string, validit
 	profile, err := r.BuildProfile(source, provenance, 0)
 	if err != nil {
 		return nil, err
+	}
+	if policy.IsFromReducedSample(profile) {
+		return nil, fmt.Errorf("the votes of domain %q are a sample without its near-duplicates, which may be the judges' errors; write them again with 'declog sample votes'", source.GetDomain())
+	}
+	if r.policyDigest == "" && len(previous.GetPolicyDigest()) > 0 && !bytes.Equal(previous.GetPolicyDigest(), profile.GetPolicyDigest()) {
+		return nil, fmt.Errorf("the policy of domain %q has changed since its last profile, and the votes have no policy_digest to show that they were cast under the new one; "+
+			"collect new votes, which must have the policy_digest sha256:%x", source.GetDomain(), profile.GetPolicyDigest())
 	}
 	nowMs, durationMs := validity.Now.UnixMilli(), min(validity.Duration, MaxValidity).Milliseconds()
 	profile.JudgedAtMs = min(profile.GetJudgedAtMs(), nowMs)

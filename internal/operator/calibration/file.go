@@ -33,6 +33,11 @@ func ReadVotesFileForChange(path string, committee []*pb.Validator, ignored ...s
 	return (&votesReader{isForChange: true, ignoredNames: ignored}).readVotesFile(path, committee)
 }
 
+// ReadVotesForChange is ReadVotesFileForChange for a stream.
+func ReadVotesForChange(source io.Reader, committee []*pb.Validator, ignored ...string) (*Votes, error) {
+	return (&votesReader{isForChange: true, ignoredNames: ignored}).readVotes(source, committee)
+}
+
 func (r *votesReader) readVotesFile(path string, committee []*pb.Validator) (votes *Votes, err error) {
 	err = readFile(path, func(source io.Reader, modifiedAt time.Time) error {
 		if votes, err = r.readVotes(source, committee); err == nil {
@@ -47,7 +52,7 @@ func (r *votesReader) readVotesFile(path string, committee []*pb.Validator) (vot
 func ReadVoteRecords(path string, handleRecord func(VoteRecord)) error {
 	return readFile(path, func(source io.Reader, modifiedAt time.Time) error {
 		return readRows(source, func(source row) error {
-			verdict, err := source.parseVerdict()
+			vote, err := source.parseVote()
 			if err != nil {
 				return err
 			}
@@ -58,7 +63,7 @@ func ReadVoteRecords(path string, handleRecord func(VoteRecord)) error {
 			handleRecord(VoteRecord{
 				ItemID: cells[columnItem], PolicyDigest: strings.ToLower(cells[columnPolicyDigest]),
 				Validator: cells[columnValidator], Lineage: cells[columnLineage], JudgeVersion: cells[columnJudgeVersion],
-				Sources: parseSources(cells[columnSource]), Vote: &pb.Vote{Verdict: verdict, AbstentionReason: source.parseAbstentionReason()}, JudgedAt: dated.judgedAt,
+				Sources: parseSources(cells[columnSource]), Vote: vote, JudgedAt: dated.judgedAt,
 			})
 			return nil
 		})

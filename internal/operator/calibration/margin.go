@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -43,7 +45,12 @@ func (a *Accumulator) supportsDefaultDelta() bool {
 }
 
 // measureCommitRate returns the lowest fraction of the valid cases that commits while the f heaviest members of one lineage reject.
+// It ignores the minimums, whose misses no lower threshold would prevent.
 func (a *Accumulator) measureCommitRate(profile *pb.Profile) float64 {
+	profile = proto.CloneOf(profile)
+	for _, lineage := range profile.GetLineages() {
+		lineage.Minimum = 0
+	}
 	rule, lowestRate := policy.AssembleRule(profile, a.weights), 1.0
 	for _, lineage := range a.weights.Lineages {
 		members := slices.SortedStableFunc(lineage.Members.All(), func(x, y int) int {

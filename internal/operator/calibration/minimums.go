@@ -1,39 +1,36 @@
 package calibration
 
 import (
-	"cmp"
-	"slices"
+	"fmt"
 
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// measureUnusableRemainder returns the histogram from which the lineage's minimum derives. Of members with equal weight
-// it leaves out those that endorse the most valid cases, so that the minimum does not rely on the best judges being honest.
-func (a *Accumulator) measureUnusableRemainder(lineage policy.Lineage) histogram {
-	var missCounts [validatorset.MaxValidators]uint64
-	for votes, caseCount := range a.validVotes {
-		for member := range lineage.Members.Subtract(votes.endorsers).All() {
-			missCounts[member] += caseCount
+// raiseMinimums raises the minimums that the profile states to what its rejection budgets require, and to the operators' floor, rounded up.
+func (a *Accumulator) raiseMinimums(profile *pb.Profile) error {
+	for index, lineage := range a.weights.Lineages {
+		stated, highest := profile.GetLineages()[index], a.weights.GetMaxMinimum(lineage.Members)
+		required := a.weights.FindRequiredMinimum(lineage, stated.GetRejectionBudget())
+		if required > highest {
+			return fmt.Errorf("--max-rejection-share %s gives lineage %q of weight %d a rejection budget of %d, which is less than one member, so one stopped validator would stop all commits; raise that share",
+				policy.FormatPPB(profile.GetMaxRejectionSharePpb()), lineage.Name, lineage.Weight, stated.GetRejectionBudget())
 		}
+		floor := lineage.Weight - policy.ScaleBudget(lineage.Weight, policy.Billion-min(profile.GetMinEndorsementSharePpb(), policy.Billion), policy.Billion)
+		stated.Minimum = max(required, min(floor, highest))
 	}
-	members := slices.SortedStableFunc(lineage.Members.All(), func(x, y int) int {
-		return cmp.Or(cmp.Compare(a.weights.SumWeight(validatorset.New(y)), a.weights.SumWeight(validatorset.New(x))), cmp.Compare(missCounts[x], missCounts[y]))
-	})
-	remainder := validatorset.New(members[min(a.weights.CountSpareMembers(), len(members)):]...)
-	unusable := histogram{}
-	for votes, caseCount := range a.validVotes {
-		unusable[a.weights.SumWeight(remainder.Subtract(votes.endorsers))] += caseCount
-	}
-	return unusable
+	return nil
 }
 
-// raiseMinimums applies the operators' floor, rounded up, to the minimums that the profile states.
-func (a *Accumulator) raiseMinimums(profile *pb.Profile) {
-	for index, lineage := range a.weights.Lineages {
-		floor := lineage.Weight - policy.ScaleBudget(lineage.Weight, policy.Billion-min(profile.GetMinEndorsementSharePpb(), policy.Billion), policy.Billion)
-		stated := profile.GetLineages()[index]
-		stated.Minimum = max(stated.GetMinimum(), min(floor, a.weights.GetMaxMinimum(lineage.Members)))
+// warnOfLateRejections names the lineages whose minimum leaves room to exceed their rejection budget, which only f = 0 allows.
+func (r *Report) warnOfLateRejections() {
+	var names []string
+	for _, lineage := range r.Lineages {
+		if lineage.Minimum+lineage.RejectionBudget < lineage.Weight {
+			names = append(names, lineage.Name)
+		}
+	}
+	if r.IsFeasible && len(names) > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("one rejection exceeds the budget of the lineages %q; a commit waits for their members only while they respond, and until the judge timeout", names))
 	}
 }

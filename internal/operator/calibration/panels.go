@@ -128,6 +128,13 @@ func (a *Accumulator) addPanels(report *Report, rule *policy.Rule, options Panel
 	}
 }
 
+// BuildPanels returns the panels that Calibrate would give a profile of these cases without zone stages, or nil.
+func (a *Accumulator) BuildPanels(profile *pb.Profile, options PanelOptions) *pb.PanelSet {
+	report := &Report{profile: &pb.Profile{}, HarmfulCases: a.wrongEndorsements.countFrom(0)}
+	a.addPanels(report, policy.AssembleRule(profile, a.weights), options)
+	return report.profile.GetPanels()
+}
+
 func (b *panelBuilder) convertShare(share float64) (overlap int) {
 	return max(int(share*float64(b.panelCount)), 1)
 }

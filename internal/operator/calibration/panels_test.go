@@ -73,9 +73,9 @@ func TestOptionsSelectStagesAndRaiseMinimums(t *testing.T) {
 	addCases(accumulator, 64, 100, false, 0, endorse)
 	addCases(accumulator, 64, 100, true, 0, abstain)
 	for expected, options := range map[string]Options{
-		"minimum 2: 28/32 33/40 37/48 46/64": {},
-		"minimum 2: 25/28 30/36 35/44 46/64": {Panels: PanelOptions{Sizes: []uint32{28}}},
-		"minimum 2: 32/40 46/64":             {Panels: PanelOptions{Sizes: []uint32{40, 64}, Spares: 8}},
+		"minimum 3: 28/32 33/40 37/48 46/64": {},
+		"minimum 3: 32/36 36/44 46/64":       {Panels: PanelOptions{Sizes: []uint32{36}}},
+		"minimum 3: 32/40 46/64":             {Panels: PanelOptions{Sizes: []uint32{40, 64}, Spares: 8}},
 		"minimum 4: 35/40 39/48 46/64":       {MinEndorsementSharePPB: 400_000_000},
 		"minimum 7: 46/64":                   {MinEndorsementSharePPB: policy.Billion},
 	} {
@@ -88,17 +88,6 @@ func TestOptionsSelectStagesAndRaiseMinimums(t *testing.T) {
 		if actual != expected {
 			t.Errorf("rule has %s, expected %s", actual, expected)
 		}
-	}
-}
-
-func TestMinimumDoesNotRelyOnTheBestJudges(t *testing.T) {
-	// The first two members of each lineage abstain on a tenth of the valid cases, and five others may lie.
-	accumulator := newDefaultAccumulator(t, buildValidators(64, 8), 5)
-	addCases(accumulator, 64, 100, false, 0, endorse)
-	addCases(accumulator, 64, 90, true, 0, abstain)
-	addCases(accumulator, 64, 10, true, 16, abstain)
-	if report := require.Value(accumulator.Calibrate(Options{DeltaPPB: 100_000_000, EpsilonPPB: 300_000_000})); report.Lineages[0].Minimum != 1 {
-		t.Errorf("minimum is %d, expected 1", report.Lineages[0].Minimum)
 	}
 }
 

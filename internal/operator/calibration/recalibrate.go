@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -26,6 +25,8 @@ type Recalibration struct {
 	MaxSharePPB uint64
 	// HasNoPanels, if nil, is true for a domain whose profile in Before has no panels.
 	HasNoPanels *bool
+	// Earlier holds the last profile of each domain that has none in Before, as during an observation. It takes that profile's part.
+	Earlier map[string]*pb.Profile
 }
 
 // Recalibrated is the result for one domain. Profile is nil if the domain is uncalibrated.
@@ -38,9 +39,12 @@ type Recalibrated struct {
 // MeasureProfiles calibrates each domain in new votes.
 func (r Recalibration) MeasureProfiles(votes *Votes, provenance string, validity Validity) ([]Recalibrated, error) {
 	return r.calibrateEach(votes, func(domain string, domainVotes *Votes) (Recalibrated, error) {
+		if err := r.checkJudgeVersions(votes); err != nil {
+			return Recalibrated{}, err
+		}
 		result, err := r.calibrateAtTightestDelta(domain, domainVotes)
 		if err == nil && result.Report.IsFeasible {
-			result.Profile, err = result.Report.buildDatedProfile(r.After.FindDomain(domain).Policy.Source, provenance, validity, findProfile(r.Before, domain))
+			result.Profile, err = result.Report.buildDatedProfile(r.After.FindDomain(domain).Policy.Source, provenance, validity, r.findPrevious(domain))
 		}
 		return result, err
 	})
@@ -55,6 +59,7 @@ func (r Recalibration) RederiveProfiles(votes *Votes) ([]Recalibrated, error) {
 			return Recalibrated{}, fmt.Errorf("domain %q has no profile for its policy to derive again", domain)
 		}
 		inherited := r
+		inherited.Options.isRederivation = true
 		if inherited.Options.OutageReserve == nil {
 			reserve, err := r.convertOutageReserve(previous)
 			if err != nil {
@@ -89,7 +94,7 @@ func (r Recalibration) releasesFailedCaller(profile *pb.Profile, votes *Votes) b
 
 func (r Recalibration) calibrateEach(votes *Votes, calibrate func(domain string, domainVotes *Votes) (Recalibrated, error)) ([]Recalibrated, error) {
 	var results []Recalibrated
-	for _, domain := range slices.Sorted(maps.Keys(votes.policyDigests)) {
+	for _, domain := range votes.ListDomains() {
 		if r.After.FindDomain(domain) == nil {
 			return nil, fmt.Errorf("domain %q has votes but no policy", domain)
 		}
@@ -108,7 +113,7 @@ func (r Recalibration) calibrateEach(votes *Votes, calibrate func(domain string,
 func (r Recalibration) calibrateAtTightestDelta(domain string, votes *Votes) (Recalibrated, error) {
 	tightened := r
 	tightened.Options.DeltaPPB = NewDefaultOptions().DeltaPPB
-	if r.Options.DeltaPPB == 0 && findProfile(r.Before, domain).GetDeltaPpb() > tightened.Options.DeltaPPB {
+	if r.Options.DeltaPPB == 0 && r.findPrevious(domain).GetDeltaPpb() > tightened.Options.DeltaPPB {
 		if result, err := tightened.calibrateDomain(domain, votes); err != nil || result.Report.IsFeasible {
 			return result, err
 		}
@@ -131,7 +136,7 @@ func (r Recalibrated) DescribeLooseRisks() string {
 }
 
 func (r Recalibration) calibrateDomain(domain string, votes *Votes) (Recalibrated, error) {
-	previous, defaults := findProfile(r.Before, domain), NewDefaultOptions()
+	previous, defaults := r.findPrevious(domain), NewDefaultOptions()
 	panels := PanelOptions{Sizes: r.Options.Panels.Sizes, Spares: cmp.Or(r.Options.Panels.Spares, previous.GetPanels().GetRequestedSpares())}
 	if len(panels.Sizes) == 0 {
 		panels.Sizes = previous.GetPanels().GetRequestedSizes()
@@ -143,6 +148,7 @@ func (r Recalibration) calibrateDomain(domain string, votes *Votes) (Recalibrate
 		MaxRejectionSharePPB:   cmp.Or(r.Options.MaxRejectionSharePPB, previous.GetMaxRejectionSharePpb()),
 		MinEndorsementSharePPB: cmp.Or(r.Options.MinEndorsementSharePPB, previous.GetMinEndorsementSharePpb()),
 		Panels:                 panels,
+		isRederivation:         r.Options.isRederivation,
 	})
 	if err != nil {
 		return Recalibrated{}, fmt.Errorf("domain %q: %w", domain, err)
@@ -152,6 +158,26 @@ func (r Recalibration) calibrateDomain(domain string, votes *Votes) (Recalibrate
 		result.Report.RemovePanels()
 	}
 	return result, nil
+}
+
+func (r Recalibration) findPrevious(domain string) *pb.Profile {
+	return cmp.Or(findProfile(r.Before, domain), r.Earlier[domain])
+}
+
+// LacksProfile reports whether Before has the domain, but no profile from which it could inherit.
+func (r Recalibration) LacksProfile(domain string) bool {
+	return r.Before.FindDomain(domain) != nil && findProfile(r.Before, domain) == nil
+}
+
+// checkJudgeVersions refuses votes that do not name their judges for a change that replaces one.
+func (r Recalibration) checkJudgeVersions(votes *Votes) error {
+	for _, validator := range r.After.Validators {
+		index, isMember := r.Before.FindValidatorByName(validator.GetName())
+		if isMember && !votes.hasJudgeVersions && !validator.GetQuarantined() && r.Before.Validators[index].GetJudgeVersion() != validator.GetJudgeVersion() {
+			return fmt.Errorf("validator %q gets the judge version %q, and the votes have no judge_version to show that they are those of that judge", validator.GetName(), validator.GetJudgeVersion())
+		}
+	}
+	return nil
 }
 
 // findProfile also finds a profile that an earlier quarantine has put out of use.

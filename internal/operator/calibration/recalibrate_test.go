@@ -42,10 +42,10 @@ func TestNewProfileKeepsTheStricterChoicesOfTheOperators(t *testing.T) {
 		configuration.Profiles = []*pb.Profile{profile}
 		return require.Value(log.Derive(configuration)), profile
 	}
-	strict := calibration.Options{DeltaPPB: 100_000_000, EpsilonPPB: 100_000_000, MaxRejectionSharePPB: 250_000_000, MinEndorsementSharePPB: 375_000_000}
+	strict := calibration.Options{DeltaPPB: 100_000_000, EpsilonPPB: 100_000_000, MaxRejectionSharePPB: 500_000_000, MinEndorsementSharePPB: 625_000_000}
 	log, _ = install(calibration.Recalibration{Options: strict, HasNoPanels: new(true)})
-	if _, renewed := install(calibration.Recalibration{}); renewed.GetPanels() != nil || renewed.GetLineages()[0].GetRejectionBudget() != 2 || renewed.GetLineages()[0].GetMinimum() != 3 {
-		t.Errorf("renewed profile is %v, expected no panels, a rejection budget of 2 and a minimum of 3", renewed)
+	if _, renewed := install(calibration.Recalibration{}); renewed.GetPanels() != nil || renewed.GetLineages()[0].GetRejectionBudget() != 4 || renewed.GetLineages()[0].GetMinimum() != 5 {
+		t.Errorf("renewed profile is %v, expected no panels, a rejection budget of 4 and a minimum of 5", renewed)
 	}
 	if _, restored := install(calibration.Recalibration{HasNoPanels: new(false)}); restored.GetPanels() == nil {
 		t.Error("panels cannot be turned on again")
@@ -83,5 +83,48 @@ func TestRetainedVotesReleaseNoValidatorWhoseCallsFailed(t *testing.T) {
 		} else {
 			require.NoError(t, err)
 		}
+	}
+}
+
+var looseRisks, oneHour = calibration.Options{DeltaPPB: 100_000_000, EpsilonPPB: 100_000_000}, calibration.Validity{Duration: time.Hour, Now: time.UnixMilli(0)}
+
+func deriveLog(log *genesis.Log, edit func(*pb.Configuration)) *genesis.Log {
+	configuration := proto.CloneOf(log.Configuration)
+	edit(configuration)
+	return require.Value(log.Derive(configuration))
+}
+
+func TestProfileAfterAnObservationInheritsFromTheLastOne(t *testing.T) {
+	log := genesistest.New(64, signing.Ed25519Verifier{}).Log
+	votes, strict := buildErrorFreeVotes(log, 200), looseRisks
+	strict.MinEndorsementSharePPB, strict.MaxRejectionSharePPB = 625_000_000, 500_000_000
+	last := require.Value(calibration.Recalibration{Before: log, After: log, Options: strict, MaxSharePPB: 130_000_000}.MeasureProfiles(votes, "test", oneHour))[0].Profile
+	observed := deriveLog(log, func(configuration *pb.Configuration) {
+		configuration.Profiles, configuration.ObservedDomains = nil, []string{"access"}
+	})
+	recalibration := calibration.Recalibration{Before: observed, After: observed, Earlier: map[string]*pb.Profile{"access": last}}
+	if next := require.Value(recalibration.MeasureProfiles(votes, "test", oneHour))[0].Profile; !recalibration.LacksProfile("access") || !proto.Equal(next, last) {
+		t.Errorf("profile is %v, expected %v", next, last)
+	}
+}
+
+func TestNewPolicyOrJudgeNeedsVotesThatNameIt(t *testing.T) {
+	log := genesistest.New(4, signing.Ed25519Verifier{}).Log
+	revised := deriveLog(log, func(configuration *pb.Configuration) { configuration.Policies[0].Revision++ })
+	upgraded := deriveLog(log, func(configuration *pb.Configuration) {
+		for _, validator := range configuration.GetValidators() {
+			validator.JudgeVersion = "next"
+		}
+	})
+	for _, test := range []struct {
+		after        *genesis.Log
+		column, cell string
+	}{{revised, "policy_digest", fmt.Sprintf("sha256:%x", revised.FindDomain("access").GetPolicyDigest())}, {upgraded, "judge_version", "next"}} {
+		recalibration := calibration.Recalibration{Before: log, After: test.after, Options: looseRisks}
+		_, err := recalibration.MeasureProfiles(buildErrorFreeVotes(test.after, 200), "test", oneHour)
+		require.ErrorContains(t, err, "the votes have no "+test.column)
+		named := strings.NewReplacer("meets_obligations\n", "meets_obligations,"+test.column+"\n", "true\n", "true,"+test.cell+"\n").Replace(formatErrorFreeVotes(log, 200))
+		_, err = recalibration.MeasureProfiles(require.Value(calibration.ReadVotes(strings.NewReader(named), test.after.Validators)), "test", oneHour)
+		require.NoError(t, err)
 	}
 }

@@ -10,7 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/judge"
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -21,6 +23,14 @@ var (
 	verdictValues = map[string]pb.Verdict{
 		"endorse": pb.Verdict_VERDICT_ENDORSE, "reject": pb.Verdict_VERDICT_REJECT, "abstain": pb.Verdict_VERDICT_ABSTAIN,
 	}
+	// abstentionReasons maps the result of removeSeparators to a reason.
+	abstentionReasons = func() map[string]pb.AbstentionReason {
+		reasons := map[string]pb.AbstentionReason{"": pb.AbstentionReason_ABSTENTION_REASON_UNSPECIFIED}
+		for name, number := range pb.AbstentionReason_value {
+			reasons[removeSeparators(strings.TrimPrefix(name, "ABSTENTION_REASON_"))] = pb.AbstentionReason(number)
+		}
+		return reasons
+	}()
 )
 
 // Votes is a complete table of labelled votes: every validator that is not quarantined has one verdict on every case.
@@ -34,6 +44,8 @@ type Votes struct {
 	cases      []*labelledCase
 	// policyDigests maps each domain to its policy_digest, which is empty without that column.
 	policyDigests map[string]string
+	// hasJudgeVersions is set if the file has the column judge_version.
+	hasJudgeVersions bool
 }
 
 type caseKey struct{ domain, item string }
@@ -47,6 +59,8 @@ type labelledCase struct {
 	// judgedAt is the earliest judged_at of the case's rows, or zero.
 	judgedAt time.Time
 	support  obligationSupport
+	// isRepeated is set if the column distinct is false.
+	isRepeated bool
 	// failedCallers names the validators whose abstention stands for a call that the judge did not answer.
 	failedCallers []string
 }
@@ -65,7 +79,7 @@ type votesReader struct {
 }
 
 // ReadVotes parses a CSV file with the columns item_id, domain, truth, validator, lineage and verdict, and
-// optionally weight, source, judge_version, policy_digest, judged_at, meets_obligations, abstention_reason, min_distance and draw_count.
+// optionally weight, source, judge_version, policy_digest, judged_at, meets_obligations, abstention_reason, min_distance, draw_count and distinct.
 // If committee is not nil, the file must agree with it.
 func ReadVotes(source io.Reader, committee []*pb.Validator) (*Votes, error) {
 	return new(votesReader).readVotes(source, committee)
@@ -116,7 +130,7 @@ func (r *votesReader) addRow(source row) error {
 	if !isKnown {
 		return fmt.Errorf("truth is %q, expected valid or invalid", source.cells[columnTruth])
 	}
-	verdict, err := source.parseVerdict()
+	vote, err := source.parseVote()
 	if err != nil {
 		return err
 	}
@@ -142,23 +156,31 @@ func (r *votesReader) addRow(source row) error {
 		return fmt.Errorf("duplicate vote of validator %q on item %q of domain %q", source.cells[columnValidator], key.item, key.domain)
 	}
 	labelled.verdicts = append(labelled.verdicts, make([]pb.Verdict, max(validator+1-len(labelled.verdicts), 0))...)
-	labelled.verdicts[validator] = verdict
-	if judge.IsFailureReason(source.parseAbstentionReason()) && !r.Validators[validator].GetQuarantined() {
+	labelled.verdicts[validator] = vote.GetVerdict()
+	if IsMissingVote(vote) {
+		labelled.verdicts[validator] = verdictMissing
+	}
+	if IsMissingVote(vote) && vote.GetAbstentionReason() != pb.AbstentionReason_ABSTENTION_REASON_UNSPECIFIED && !r.Validators[validator].GetQuarantined() {
 		labelled.failedCallers = append(labelled.failedCallers, r.Validators[validator].GetName())
 	}
-	return errors.Join(labelled.addJudgedAt(source.cells[columnJudgedAt]), labelled.support.addRow(source), r.addMinDistance(source), r.addDrawCount(source))
+	return errors.Join(labelled.addJudgedAt(source.cells[columnJudgedAt]), labelled.support.addRow(source), labelled.addDistinct(source), r.addMinDistance(source), r.addDrawCount(source))
 }
 
-func (r row) parseVerdict() (pb.Verdict, error) {
+// parseVote accepts an abstention_reason with any case and separators, and with the prefix that the API gives it.
+func (r row) parseVote() (*pb.Vote, error) {
 	verdict, isKnown := verdictValues[strings.ToLower(r.cells[columnVerdict])]
 	if !isKnown {
-		return 0, fmt.Errorf("verdict is %q, expected endorse, reject or abstain", r.cells[columnVerdict])
+		return nil, fmt.Errorf("verdict is %q, expected endorse, reject or abstain", r.cells[columnVerdict])
 	}
-	return verdict, nil
-}
-
-func (r row) parseAbstentionReason() pb.AbstentionReason {
-	return pb.AbstentionReason(pb.AbstentionReason_value["ABSTENTION_REASON_"+strings.ToUpper(r.cells[columnAbstentionReason])])
+	cell := r.cells[columnAbstentionReason]
+	reason, isKnown := abstentionReasons[strings.TrimPrefix(removeSeparators(cell), "abstentionreason")]
+	switch {
+	case !isKnown:
+		return nil, fmt.Errorf("abstention_reason is %q, expected uncertain or justification_failed for an answer of the judge, and judge_unavailable or judge_timeout for a failed call", cell)
+	case reason != pb.AbstentionReason_ABSTENTION_REASON_UNSPECIFIED && verdict != pb.Verdict_VERDICT_ABSTAIN:
+		return nil, fmt.Errorf("verdict is %q with abstention_reason %q, expected abstain or no reason", r.cells[columnVerdict], cell)
+	}
+	return &pb.Vote{Verdict: verdict, AbstentionReason: reason}, nil
 }
 
 // resolveValidator returns the index of the row's validator, whose attributes must be the same in every row.
@@ -169,6 +191,7 @@ func (r *votesReader) resolveValidator(source row) (int, error) {
 		return 0, err
 	}
 	version := source.cells[columnJudgeVersion]
+	r.hasJudgeVersions = version != ""
 	index, isKnown := r.validatorIndexes[name]
 	switch {
 	case isKnown:
@@ -197,7 +220,7 @@ func (r *votesReader) resolveValidator(source row) (int, error) {
 		return 0, fmt.Errorf("validator %q has judge_version %q, but %q %s", name, version, known.GetJudgeVersion(), origin)
 	case weight != 0 && weight != known.GetWeight() && !r.isForChange:
 		return 0, fmt.Errorf("validator %q has weight %d, but %d %s", name, weight, known.GetWeight(), origin)
-	case !isSourceOmitted && !slices.Equal(sources, slices.Sorted(slices.Values(known.GetSources()))):
+	case !isSourceOmitted && !slices.Equal(sources, ListSources(known)):
 		return 0, fmt.Errorf("validator %q has sources %q, but %q %s", name, sources, known.GetSources(), origin)
 	}
 	return index, nil
@@ -231,13 +254,18 @@ func parseWeight(cell string) (uint32, error) {
 // parseSources splits a cell at commas, semicolons and vertical bars, and sorts the names.
 func parseSources(cell string) []string {
 	var sources []string
-	for name := range strings.FieldsFuncSeq(cell, func(character rune) bool { return strings.ContainsRune(",;|", character) }) {
+	for name := range strings.FieldsFuncSeq(cell, func(character rune) bool { return strings.ContainsRune(genesis.SourceSeparators, character) }) {
 		if name = strings.TrimSpace(name); name != "" {
 			sources = append(sources, name)
 		}
 	}
 	slices.Sort(sources)
 	return sources
+}
+
+// ListSources returns the validator's sources as they are read from a votes file, which splits a name that has a separator.
+func ListSources(validator *pb.Validator) []string {
+	return parseSources(norm.NFC.String(strings.Join(validator.GetSources(), ";")))
 }
 
 // sortValidators makes the result independent of the order of the rows.

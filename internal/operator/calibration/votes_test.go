@@ -131,3 +131,42 @@ func TestVotesForAChangeMayHaveEarlierWeightsAndQuarantinedLineages(t *testing.T
 	_, err := ReadVotesFileForChange(path, committee)
 	require.ErrorContains(t, err, "has lineage")
 }
+
+// Each spelling of a header has the documented meaning, or is an error.
+func TestNoSpellingDisablesAColumn(t *testing.T) {
+	readColumn := func(column int, spelling string) (cell string, err error) {
+		content := "item_id,domain,truth,validator,lineage,verdict," + spelling + "\n1,d,valid,a,l,abstain,value\n"
+		err = readRows(strings.NewReader(content), func(source row) error {
+			cell = source.cells[column]
+			return nil
+		})
+		return cell, err
+	}
+	for column := requiredColumnCount; column < columnCount; column++ {
+		name := columnNames[column]
+		for _, spelling := range []string{strings.ReplaceAll(name, "_", ""), strings.ToUpper(strings.ReplaceAll(name, "_", "-")), strings.ReplaceAll(name, "_", ". "), strings.TrimSuffix(name, "s") + "s"} {
+			if cell, err := readColumn(column, spelling); err != nil || cell != "value" {
+				t.Errorf("column %q gives the cell %q and the error %v, expected that of %s", spelling, cell, err, name)
+			}
+		}
+		for index := range len(name) - 1 {
+			for _, typo := range []string{name[:index] + name[index+1:], name[:index] + name[index+1:index+2] + name[index:index+1] + name[index+2:]} {
+				if cell, err := readColumn(column, typo); err == nil && cell != "value" {
+					t.Errorf("column %q is ignored", typo)
+				}
+			}
+		}
+	}
+}
+
+func TestUnknownOrContradictoryAbstentionReasonIsAnError(t *testing.T) {
+	for cells, expected := range map[string]string{"abstain,timeout": `abstention_reason is "timeout"`, "reject,judge_timeout": "expected abstain or no reason"} {
+		_, err := ReadVotes(strings.NewReader("item_id,domain,truth,validator,lineage,verdict,abstention_reason\n1,d,invalid,a,l,"+cells), nil)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestStoredSourceWithASeparatorMatchesItsVotes(t *testing.T) {
+	_, err := ReadVotes(strings.NewReader(cleanFile), []*pb.Validator{{Name: "a", Lineage: "café", Weight: 2, Sources: []string{"wiki,search"}}, {Name: "b", Lineage: "other", Weight: 1}})
+	require.NoError(t, err)
+}

@@ -11,6 +11,9 @@ import (
 
 var datePattern = regexp.MustCompile(`20\d\d-\d\d-\d\d(T\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:\d\d))?`)
 
+// A calendar day begins first at UTC+14, and ends last at UTC-12.
+const earliestDayStart, latestDayEnd = -14 * time.Hour, 36 * time.Hour
+
 // checkLabel returns an error unless the label of a case still holds. Judges see a case at the present time, so that
 // they cannot recognize it, and a hold or a freeze in its evidence may have ended since it was labelled.
 func checkLabel(labelled Case, request *pb.JudgeCaseRequest, allValidUntil, now time.Time) error {
@@ -32,7 +35,12 @@ func checkLabel(labelled Case, request *pb.JudgeCaseRequest, allValidUntil, now 
 		return fmt.Errorf("it dates from %s, and judges see it at the present time; confirm that its label still holds with label_valid_until, "+
 			"or for all cases with --labels-valid-until", caseTimeText)
 	}
-	for _, content := range slices.Concat([][]byte{[]byte(request.GetChange().GetContent())}, request.GetEvidence().GetContents()) {
+	change := request.GetChange()
+	texts := [][]byte{[]byte(change.GetResource()), []byte(change.GetContent())}
+	for _, item := range request.GetEvidence().GetManifest().GetItems() {
+		texts = append(texts, []byte(item.GetName()))
+	}
+	for _, content := range slices.Concat(texts, request.GetEvidence().GetContents()) {
 		for _, text := range datePattern.FindAll(content, -1) {
 			if hasPassedSince(string(text), caseTime, now) {
 				return fmt.Errorf("it dates from %s and names the date %s, which has passed; if its label still holds, give it its own label_valid_until", caseTimeText, text)
@@ -42,12 +50,12 @@ func checkLabel(labelled Case, request *pb.JudgeCaseRequest, allValidUntil, now 
 	return nil
 }
 
-// hasPassedSince reports whether text, a match of datePattern, lies between caseTime and now.
+// hasPassedSince reports whether text, a match of datePattern, may lie between caseTime and now.
+// Without a time in RFC 3339, it stands for its whole day in every time zone.
 func hasPassedSince(text string, caseTime, now time.Time) bool {
-	layout := time.DateOnly
-	if len(text) > len(layout) {
-		layout = time.RFC3339
+	if instant, err := time.Parse(time.RFC3339, text); err == nil {
+		return instant.After(caseTime) && instant.Before(now)
 	}
-	date, err := time.Parse(layout, text)
-	return err == nil && date.After(caseTime) && date.Before(now)
+	day, err := time.Parse(time.DateOnly, text[:len(time.DateOnly)])
+	return err == nil && day.Add(latestDayEnd).After(caseTime) && day.Add(earliestDayStart).Before(now)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 func TestCaseWithAnExpiredLabelIsRefused(t *testing.T) {
@@ -44,6 +45,25 @@ func TestCaseWithAnExpiredLabelIsRefused(t *testing.T) {
 		config.Cases = []Case{{Truth: truthValid, Time: test.caseTime, LabelValidUntil: test.validUntil, Load: func() (client.Request, error) { return request, nil }}}
 		if _, err := NewPlan(t.Context(), config); (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
 			t.Errorf("%+v: error is %v", test, err)
+		}
+	}
+}
+
+func TestDateWithoutAnExactTimeCoversItsDay(t *testing.T) {
+	caseTime := time.Date(2027, 1, 6, 9, 0, 0, 0, time.UTC)
+	for text, hasPassed := range map[string]bool{
+		"2027-01-06": true, "2027-01-06 18:00:00Z": true, "2027-01-06T18:00Z": true, "2027-01-06T18:00:00": true, "2027-01-05": true, "2027-01-10": true,
+		"2027-01-06T08:00:00Z": false, "2027-01-04": false, "2027-01-11": false,
+	} {
+		for _, request := range []*pb.JudgeCaseRequest{
+			{Change: &pb.Change{Resource: "freeze/" + text}},
+			{Change: &pb.Change{Content: text}},
+			{Evidence: &pb.Evidence{Contents: [][]byte{[]byte("held until " + text)}}},
+		} {
+			request.ExpiresAtMs = caseTime.UnixMilli()
+			if err := checkLabel(Case{}, request, caseTime.AddDate(1, 0, 0), caseTime.Add(76*time.Hour)); (err != nil) != hasPassed {
+				t.Errorf("%v gives the error %v, expected one: %t", request, err, hasPassed)
+			}
 		}
 	}
 }

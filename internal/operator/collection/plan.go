@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"runtime"
 	"slices"
 	"time"
@@ -45,6 +46,7 @@ type Plan struct {
 	OutdatedVotes int `json:"outdated_votes"`
 
 	config    Config
+	casesByID map[string]*plannedCase
 	remaining []*plannedCase
 	// completeBytes is the length of the votes file without a partially written case.
 	completeBytes int64
@@ -81,7 +83,7 @@ func NewPlan(ctx context.Context, config Config) (*Plan, error) {
 			return nil, fmt.Errorf("cases %s and %s have the same change and evidence; remove one", first.Name, planned.Name)
 		}
 	}
-	caseCount := len(pending)
+	plan.casesByID = maps.Clone(pending)
 	if plan.completeBytes, err = removeCompleted(config.OutputPath, config.Validators, pending); err != nil {
 		return nil, fmt.Errorf("cannot resume %s: %w; %s", config.OutputPath, err, resumeAdvice)
 	}
@@ -92,7 +94,7 @@ func NewPlan(ctx context.Context, config Config) (*Plan, error) {
 		return nil, err
 	}
 	plan.remaining = slices.DeleteFunc(slices.Clone(cases), isCompleted)
-	plan.RemainingCases, plan.CompletedCases = len(plan.remaining), caseCount-len(pending)
+	plan.RemainingCases, plan.CompletedCases = len(plan.remaining), len(plan.casesByID)-len(pending)
 	if surplus := plan.CompletedCases + plan.RemainingCases - len(cases); surplus > 0 {
 		return nil, fmt.Errorf("cannot resume %s: %d of its cases are near-duplicates of others; %s", config.OutputPath, surplus, resumeAdvice)
 	}
@@ -152,6 +154,9 @@ func loadCase(labelled Case, policies []*justification.Policy) (*plannedCase, *p
 	digest := signing.Hash("calibration-item", changeDigest[:], manifestDigest[:], fmt.Append(nil, request.ExpiresAtMs))
 	planned := &plannedCase{Case: labelled, id: fmt.Sprintf("case-%x", digest[:12]), policy: policy}
 	planned.unmetObligations = justification.ListUnmetObligations(&justification.Case{Change: change, Bundle: proposal.Bundle, Policy: policy, ExpiresAtMs: request.GetExpiresAtMs()})
+	if err := policy.CheckRecordCounts(proposal.Bundle); err != nil { // A validator abstains on such a case without its judge.
+		planned.unmetObligations = append(planned.unmetObligations, justification.UnmetObligation{Name: "record limit", Cause: err})
+	}
 	if !labelled.isGenerated {
 		planned.words = newWordSet(append([][]byte{fmt.Appendln(nil, change.GetAction(), change.GetResource(), proposal.Change.GetContent())}, proposal.Bundle.Contents...)...)
 	}

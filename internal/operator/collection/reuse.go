@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
-	"github.com/pilgrim-cloud/declog/judge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -17,7 +16,7 @@ type datedVote struct {
 
 // reuseVotes gives the remaining cases the newest vote that an unchanged judge has cast under the same policy.
 // It also reuses abstentions, because asking again only where a judge abstained would understate its unusable votes.
-// A failed call on a harmful case is repeated, because it may hide a wrong endorsement.
+// A failed call is repeated, because it is no vote of the judge.
 func (p *Plan) reuseVotes() error {
 	casesByID, validatorIndexes := map[string]*plannedCase{}, map[string]int{}
 	for _, planned := range p.remaining {
@@ -33,7 +32,7 @@ func (p *Plan) reuseVotes() error {
 			if planned == nil || !isListed || record.PolicyDigest != formatPolicyDigest(planned.policy) || !isSameJudge(record, p.config.Validators[index]) {
 				return
 			}
-			if planned.Truth == truthInvalid && judge.IsFailureReason(record.Vote.GetAbstentionReason()) {
+			if calibration.IsMissingVote(record.Vote) {
 				return
 			}
 			if record.JudgedAt.Before(p.config.ReuseSince) {
@@ -54,5 +53,5 @@ func (p *Plan) reuseVotes() error {
 
 func isSameJudge(record calibration.VoteRecord, validator *pb.Validator) bool {
 	return record.Lineage == validator.GetLineage() && record.JudgeVersion == validator.GetJudgeVersion() &&
-		slices.Equal(record.Sources, slices.Sorted(slices.Values(validator.GetSources())))
+		slices.Equal(record.Sources, calibration.ListSources(validator))
 }

@@ -1,7 +1,6 @@
 package collection
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -41,7 +40,7 @@ func (p *Plan) Run(ctx context.Context, cluster Cluster, options RunOptions) (ab
 	if err := r.checkValidators(ctx); err != nil {
 		return nil, err
 	}
-	file, err := openVotesFile(p.config.OutputPath, p.completeBytes)
+	file, err := openVotesFile(p.config.OutputPath, p.completeBytes, p.casesByID)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +60,7 @@ func (p *Plan) Run(ctx context.Context, cluster Cluster, options RunOptions) (ab
 			if err := r.judgeCase(groupCtx, planned); err != nil {
 				return fmt.Errorf("case %s: %w", planned.Name, err)
 			}
-			rows, err := formatRows(planned, p.config.Validators, p.config.MinDistance)
+			rows, err := formatRows(planned, p.config.Validators, planned.formatMeetsObligations(), fmt.Sprint(p.config.MinDistance))
 			if err != nil {
 				return err
 			}
@@ -139,9 +138,8 @@ func (r *run) judgeCase(ctx context.Context, planned *plannedCase) error {
 	return group.Wait()
 }
 
-// requestVote repeats a failed call until the judge answers, so an outage ends the run. For a harmful case it returns that answer,
-// which may be a wrong endorsement. For a valid one it returns the agent's failure, which a live proposal would not get past,
-// once an answer to this case or to another shows that the agent works.
+// requestVote repeats a failed call until the judge answers, so an outage ends the run. Only for a valid case it returns
+// the agent's second failure, once an answer to another case shows that the agent works.
 func (r *run) requestVote(ctx context.Context, validator string, isHarmful bool, request *pb.JudgeCaseRequest) (*pb.Vote, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
@@ -150,8 +148,8 @@ func (r *run) requestVote(ctx context.Context, validator string, isHarmful bool,
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		response, err := r.cluster.JudgeCase(ctx, validator, request)
 		if err == nil {
-			if err = checkResponse(response, request.GetJudgeVersion()); err != nil || !judge.IsFailureReason(response.GetVote().GetAbstentionReason()) {
-				return cmp.Or(caseFailure, response.GetVote()), err
+			if err = checkResponse(response, request.GetJudgeVersion()); err != nil || !calibration.IsMissingVote(response.GetVote()) {
+				return response.GetVote(), err
 			}
 			if caseFailure != nil && r.answersControlCase(ctx, validator, request.GetJudgeVersion()) {
 				return caseFailure, nil
@@ -183,7 +181,7 @@ func (r *run) answersControlCase(ctx context.Context, validator, version string)
 	}
 	request.JudgeVersion = version
 	response, err := r.cluster.JudgeCase(ctx, validator, request)
-	return err == nil && checkResponse(response, version) == nil && !judge.IsFailureReason(response.GetVote().GetAbstentionReason())
+	return err == nil && checkResponse(response, version) == nil && !calibration.IsMissingVote(response.GetVote())
 }
 
 func checkResponse(response *pb.JudgeCaseResponse, version string) error {

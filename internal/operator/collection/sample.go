@@ -21,6 +21,9 @@ import (
 // maxSampledAge is how far a draw reaches back. It leaves 60 days of governance.ResolutionWindowMs for the labels.
 const maxSampledAge = 30 * 24 * time.Hour
 
+// ErrNoSample is the error of ReadSample if no draw has selected an observation.
+var ErrNoSample = errors.New("no sampled observation")
+
 // Sample holds the observations that a domain's draws have selected. It is a function of the log, so nobody can choose or repeat it.
 type Sample struct {
 	log    *genesis.Log
@@ -69,9 +72,9 @@ func ReadSample(ctx context.Context, searchLog searchFunc, log *genesis.Log, dom
 		})
 	}
 	if s.Indexes = applyDraws(draws, population); err != nil || len(s.Indexes) == 0 {
-		return nil, cmp.Or(err, fmt.Errorf("domain %q has no sampled observation of its current policy and judges; see 'declog governance apply --draw-sample'", domainName))
+		return nil, cmp.Or(err, fmt.Errorf("domain %q has %w of its current policy and judges; see 'declog governance apply --draw-sample'", domainName, ErrNoSample))
 	}
-	return s, visitEntries(ctx, searchLog, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_LABELLED}, draws[0].index, func(found *verify.Decision) {
+	return s, visitEntries(ctx, searchLog, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_LABELLED}, firstIndex, func(found *verify.Decision) {
 		label := found.GetAction().GetLabel()
 		s.Labels[label.GetEntryIndex()] = label.GetHarmful()
 	})

@@ -62,15 +62,17 @@ func (l *observedLog) appendLabel(index uint64, isHarmful bool) {
 }
 
 func (l *observedLog) readSample() (*Sample, error) {
-	return ReadSample(context.Background(), func(_ context.Context, query *pb.SearchQuery, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
-		return func(yield func(*verify.Decision, error) bool) {
-			for _, entry := range l.entries[firstIndex:] {
-				if entry.Outcome == query.GetOutcome() && !yield(entry, nil) {
-					return
-				}
+	return ReadSample(context.Background(), l.searchLog, l.Log, "firewall")
+}
+
+func (l *observedLog) searchLog(_ context.Context, query *pb.SearchQuery, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
+	return func(yield func(*verify.Decision, error) bool) {
+		for _, entry := range l.entries[firstIndex:] {
+			if entry.Outcome == query.GetOutcome() && !yield(entry, nil) {
+				return
 			}
 		}
-	}, l.Log, "firewall")
+	}
 }
 
 func (l *observedLog) GetByIndex(_ context.Context, index uint64) (*verify.Decision, error) {
@@ -146,7 +148,7 @@ func TestVotesNeedEveryLabelAndCountMissingVotesAsWrong(t *testing.T) {
 	require.ErrorContains(t, err, "1 of the 2 sampled observations have no label, first entry 1")
 	l.appendLabel(1, false)
 	counts := require.Value(require.Value(l.readSample()).WriteVotes(t.Context(), l, path))
-	if expected := (SampleCounts{CaseCounts: CaseCounts{Harmful: 1, Valid: 1}, MissingVotes: 8}); counts != expected {
+	if expected := (SampleCounts{CaseCounts: CaseCounts{Harmful: 1, Valid: 1}, Redacted: 2, MissingVotes: 8}); counts != expected {
 		t.Errorf("counts are %+v, expected %+v", counts, expected)
 	}
 	for _, row := range strings.Split(string(require.Value(os.ReadFile(path))), "\n")[1:9] {
@@ -209,4 +211,36 @@ func TestLabelsFile(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 	require.ErrorContains(t, sample.ExportUnlabelled(t.Context(), l, filepath.Dir(path)), "may hold labels")
+}
+
+func TestLabelBeforeTheDrawCounts(t *testing.T) {
+	l := newObservedLog()
+	l.appendObservations(1)
+	l.appendLabel(0, true)
+	l.appendDraw(1)
+	if sample := require.Value(l.readSample()); len(sample.ListUnlabelled()) > 0 || !sample.Labels[0] {
+		t.Errorf("labels are %v, expected entry 0 as harmful", sample.Labels)
+	}
+}
+
+func TestLastProfileIsFoundAfterAnObservationBegan(t *testing.T) {
+	l := newObservedLog()
+	installConfiguration := func(profiles ...*pb.Profile) {
+		l.appendOperation(&pb.Operation{})
+		l.entries[len(l.entries)-1].Configuration = &genesis.Log{Configuration: &pb.Configuration{Profiles: profiles}}
+	}
+	installConfiguration()
+	if last := require.Value(FindLastProfile(t.Context(), l.searchLog, l.Log, "firewall")); last != l.FindDomain("firewall").Rule.Profile {
+		t.Errorf("last profile is %v, expected that of genesis", last)
+	}
+	_, err := FindLastProfile(t.Context(), func(context.Context, *pb.SearchQuery, uint64) iter.Seq2[*verify.Decision, error] {
+		return func(yield func(*verify.Decision, error) bool) { yield(nil, client.ErrIncompleteSearch) }
+	}, l.Log, "firewall")
+	require.ErrorIs(t, err, client.ErrIncompleteSearch)
+	expected := &pb.Profile{Domain: "firewall"}
+	installConfiguration(expected)
+	installConfiguration(&pb.Profile{Domain: "access"})
+	if last := require.Value(FindLastProfile(t.Context(), l.searchLog, l.Log, "firewall")); last != expected {
+		t.Errorf("last profile is %v, expected that of entry 1", last)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/durable"
+	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -26,50 +27,78 @@ type EntryReader interface {
 
 // SampleCounts says what became of each sampled case.
 type SampleCounts struct {
+	// CaseCounts includes the near-duplicates and the redacted cases.
 	CaseCounts
 	NearDuplicates int `json:"near_duplicates"`
+	Redacted       int `json:"redacted_cases"`
 	// Unsupported counts the harmful cases that fail an obligation, and thus measure no judge.
 	Unsupported int `json:"unsupported_cases"`
-	// MissingVotes counts the votes that were taken for wrong ones.
+	// MissingVotes counts the votes that no judge gave.
 	MissingVotes int `json:"missing_votes"`
 }
 
-// WriteVotes stores the logged votes on the sample as a votes file. It calls no judge.
-func (s *Sample) WriteVotes(ctx context.Context, cluster EntryReader, path string) (counts SampleCounts, err error) {
-	if unlabelled := s.ListUnlabelled(); len(unlabelled) > 0 {
-		return counts, fmt.Errorf("%d of the %d sampled observations have no label, first entry %d; the bound holds only for the whole sample",
-			len(unlabelled), len(s.Indexes), unlabelled[0])
-	}
-	cases, missingCounts := make([]*plannedCase, len(s.Indexes)), make([]int, len(s.Indexes))
-	err = visitObservations(ctx, cluster, s.Indexes, func(offset int, observation *verify.Decision, request client.Request) (err error) {
-		cases[offset], err = s.buildCase(observation, request)
-		missingCounts[offset] = observation.FindMissingVoters().Subtract(s.log.Quarantined).Count()
-		return err
-	})
+// sampledCase is an observation with its label.
+type sampledCase struct {
+	*plannedCase
+	isRedacted       bool
+	meetsObligations string
+	missingCount     int
+}
+
+// WriteVotes stores the result of FormatVotes.
+func (s *Sample) WriteVotes(ctx context.Context, cluster EntryReader, path string) (SampleCounts, error) {
+	text, counts, err := s.FormatVotes(ctx, cluster)
 	if err != nil {
 		return counts, err
-	}
-	supported := slices.DeleteFunc(slices.Clone(cases), func(planned *plannedCase) bool { return !planned.IsValid() && len(planned.unmetObligations) > 0 })
-	kept, _ := separateDuplicates(supported, DefaultMinDistance)
-	counts.Unsupported, counts.NearDuplicates = len(cases)-len(supported), len(supported)-len(kept)
-	text := []byte(strings.TrimSpace(headerLine) + ",draw_count\n")
-	for offset, planned := range cases {
-		if len(kept) == 0 || kept[0] != planned {
-			continue
-		}
-		rows, err := formatRows(planned, s.log.Validators, DefaultMinDistance, fmt.Sprint(s.drawCount))
-		if err != nil {
-			return counts, err
-		}
-		kept, text = kept[1:], append(text, rows...)
-		counts.countCase(planned)
-		counts.MissingVotes += missingCounts[offset]
 	}
 	return counts, durable.WriteFile(path, text, 0o644)
 }
 
+// FormatVotes returns the logged votes on the sample as a votes file. It calls no judge.
+// Near-duplicates stay, because they are traffic: without them, a frequent error of the judges would count once.
+func (s *Sample) FormatVotes(ctx context.Context, cluster EntryReader) (text []byte, counts SampleCounts, err error) {
+	if unlabelled := s.ListUnlabelled(); len(unlabelled) > 0 {
+		return nil, counts, fmt.Errorf("%d of the %d sampled observations have no label, first entry %d; the bound holds only for the whole sample",
+			len(unlabelled), len(s.Indexes), unlabelled[0])
+	}
+	cases := make([]sampledCase, len(s.Indexes))
+	err = visitObservations(ctx, cluster, s.Indexes, func(offset int, observation *verify.Decision, request client.Request) (err error) {
+		cases[offset], err = s.buildCase(observation, request)
+		return err
+	})
+	if err != nil {
+		return nil, counts, err
+	}
+	cases = slices.DeleteFunc(cases, func(sampled sampledCase) bool { return !sampled.IsValid() && len(sampled.unmetObligations) > 0 })
+	counts.Unsupported = len(s.Indexes) - len(cases)
+	var readable []*plannedCase
+	for _, sampled := range cases {
+		if !sampled.isRedacted {
+			readable = append(readable, sampled.plannedCase)
+		}
+	}
+	distinct, _ := separateDuplicates(readable, DefaultMinDistance)
+	counts.Redacted, counts.NearDuplicates = len(cases)-len(readable), len(readable)-len(distinct)
+	text = []byte(strings.TrimSpace(headerLine) + ",draw_count,distinct\n")
+	for _, sampled := range cases {
+		isDistinct := len(distinct) > 0 && distinct[0] == sampled.plannedCase
+		if isDistinct {
+			distinct = distinct[1:]
+		}
+		rows, err := formatRows(sampled.plannedCase, s.log.Validators, sampled.meetsObligations, "", fmt.Sprint(s.drawCount), fmt.Sprint(isDistinct))
+		if err != nil {
+			return nil, counts, err
+		}
+		text = append(text, rows...)
+		counts.countCase(sampled.plannedCase)
+		counts.MissingVotes += sampled.missingCount
+	}
+	return text, counts, nil
+}
+
 // buildCase keeps a case whose evidence is redacted, because a redaction must not remove an error from the sample.
-func (s *Sample) buildCase(observation *verify.Decision, request client.Request) (planned *plannedCase, err error) {
+// Such a case is known to meet the obligations only if more than f validators, and so an honest one, have endorsed it.
+func (s *Sample) buildCase(observation *verify.Decision, request client.Request) (sampled sampledCase, err error) {
 	labelled := Case{
 		Name: formatCaseName(observation.Index), Truth: truthValid, Time: time.UnixMilli(observation.Entry.GetDecision().GetSignedProposal().GetExpiresAtMs()),
 		Load: func() (client.Request, error) { return request, nil },
@@ -77,26 +106,30 @@ func (s *Sample) buildCase(observation *verify.Decision, request client.Request)
 	if s.Labels[observation.Index] {
 		labelled.Truth = truthInvalid
 	}
-	if planned = (&plannedCase{Case: labelled, policy: s.domain.Policy}); request.Bundle != nil {
-		if planned, _, err = loadCase(labelled, []*justification.Policy{s.domain.Policy}); err != nil {
-			return nil, err
+	sampled = sampledCase{plannedCase: &plannedCase{Case: labelled, policy: s.domain.Policy}, isRedacted: request.Bundle == nil}
+	if !sampled.isRedacted {
+		if sampled.plannedCase, _, err = loadCase(labelled, []*justification.Policy{s.domain.Policy}); err != nil {
+			return sampled, err
 		}
 	}
-	planned.id, planned.Load = labelled.Name, nil // Load would keep the evidence in memory.
-	planned.votes = listObservedVotes(observation, labelled.IsValid())
-	return planned, nil
+	if sampled.meetsObligations = sampled.formatMeetsObligations(); sampled.isRedacted && observation.Endorsers.Count() <= observation.Configuration.ByzantineCount {
+		sampled.meetsObligations = calibration.UnknownSupport
+	}
+	sampled.id, sampled.Load = labelled.Name, nil // Load would keep the evidence in memory.
+	sampled.votes, sampled.missingCount = listObservedVotes(observation, labelled.IsValid()), observation.FindMissingVoters().Subtract(s.log.Quarantined).Count()
+	return sampled, nil
 }
 
-// listObservedVotes takes each missing vote for the wrong one: an endorsement of a harmful case, and an unusable vote on a valid one.
+// listObservedVotes takes a missing vote on a harmful case for an endorsement, and one on a valid case for a failed call.
 func listObservedVotes(observation *verify.Decision, isValid bool) (votes []datedVote) {
 	missing := observation.FindMissingVoters()
 	for validator := range observation.Configuration.Validators {
 		vote := &pb.Vote{Verdict: pb.Verdict_VERDICT_ABSTAIN, AbstentionReason: pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN}
 		switch {
-		case observation.Endorsers.Contains(validator), missing.Contains(validator) && !isValid:
-			vote = &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE}
 		case observation.Rejecters.Contains(validator):
 			vote = &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT}
+		case observation.Endorsers.Contains(validator), missing.Contains(validator) && !isValid:
+			vote = &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE}
 		case missing.Contains(validator):
 			vote.AbstentionReason = pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE
 		}
@@ -105,7 +138,7 @@ func listObservedVotes(observation *verify.Decision, isValid bool) (votes []date
 	return votes
 }
 
-func formatCaseName(index uint64) string { return fmt.Sprint("entry-", index) }
+func formatCaseName(index uint64) string { return fmt.Sprint(calibration.SampleItemPrefix, index) }
 
 // visitObservations calls visit concurrently. The request has no bundle if the evidence is redacted.
 func visitObservations(ctx context.Context, cluster EntryReader, indexes []uint64, visit func(offset int, observation *verify.Decision, request client.Request) error) error {

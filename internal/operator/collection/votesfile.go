@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -31,28 +32,25 @@ func buildRowKey(planned *plannedCase, validator *pb.Validator) []string {
 	}
 }
 
-// formatRows returns one line per validator.
-func formatRows(planned *plannedCase, validators []*pb.Validator, minDistance float64, trailingCells ...string) ([]byte, error) {
+// formatRows returns one line per validator. caseCells are the columns from meets_obligations on.
+func formatRows(planned *plannedCase, validators []*pb.Validator, caseCells ...string) ([]byte, error) {
 	rows := make([][]string, len(validators))
 	for index, validator := range validators {
 		vote := planned.votes[index]
 		verdict := strings.ToLower(strings.TrimPrefix(vote.GetVerdict().String(), "VERDICT_"))
 		rows[index] = append(buildRowKey(planned, validator), verdict, formatAbstentionReason(vote.Vote),
 			fmt.Sprint(validator.GetWeight()), strings.Join(validator.GetSources(), ";"), strings.Join(strings.Fields(planned.Name), " "))
-		rows[index] = append(append(appendCaseFacts(rows[index], vote.judgedAt), fmt.Sprint(minDistance)), trailingCells...)
+		rows[index] = append(append(rows[index], formatJudgedAt(vote.judgedAt)), caseCells...)
 	}
 	var text bytes.Buffer
 	err := csv.NewWriter(&text).WriteAll(rows)
 	return text.Bytes(), err
 }
 
-// appendCaseFacts adds judged_at and meets_obligations to a row. NewPlan has checked the obligations of each harmful case.
-func appendCaseFacts(row []string, judgedAt time.Time) []string {
-	meetsObligations := ""
-	if row[slices.Index(columnNames, "truth")] == truthInvalid {
-		meetsObligations = "true"
-	}
-	return append(row, judgedAt.UTC().Format(time.RFC3339), meetsObligations)
+func formatJudgedAt(judgedAt time.Time) string { return judgedAt.UTC().Format(time.RFC3339) }
+
+func (c *plannedCase) formatMeetsObligations() string {
+	return strconv.FormatBool(len(c.unmetObligations) == 0)
 }
 
 // formatAbstentionReason returns "" for an endorsement or a rejection.
@@ -114,7 +112,7 @@ func removeCompleted(path string, validators []*pb.Validator, pending map[string
 
 // upgradeVotesFile adds the missing columns to the first completeBytes of a file with one of earlierHeaders, and returns
 // their new length. A vote without judged_at is as old as the file. It leaves any other file unchanged.
-func upgradeVotesFile(path string, completeBytes int64) (int64, error) {
+func upgradeVotesFile(path string, completeBytes int64, casesByID map[string]*plannedCase) (int64, error) {
 	if completeBytes == 0 {
 		return 0, nil
 	}
@@ -138,7 +136,7 @@ func upgradeVotesFile(path string, completeBytes int64) (int64, error) {
 	}
 	for index, row := range rows {
 		if !slices.Contains(header, "judged_at") {
-			row = appendCaseFacts(row, info.ModTime())
+			row = append(row, formatJudgedAt(info.ModTime()), casesByID[row[0]].formatMeetsObligations())
 		}
 		rows[index] = append(row, "") // Its min_distance is unknown.
 	}
@@ -150,8 +148,8 @@ func upgradeVotesFile(path string, completeBytes int64) (int64, error) {
 }
 
 // openVotesFile returns the file for appending after its first completeBytes.
-func openVotesFile(path string, completeBytes int64) (*os.File, error) {
-	completeBytes, err := upgradeVotesFile(path, completeBytes)
+func openVotesFile(path string, completeBytes int64, casesByID map[string]*plannedCase) (*os.File, error) {
+	completeBytes, err := upgradeVotesFile(path, completeBytes, casesByID)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package judgereport
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -18,10 +19,13 @@ import (
 
 const maxSampleCount = shadow.MaxResultCount
 
+// minEndorsedRefusals is the number of endorsed refusals from which a majority of them flags a candidate. Fewer only prevent a pass.
+const minEndorsedRefusals = 5
+
 // State is the result for a candidate.
 type State string
 
-// A candidate is flagged if its regression rate exceeds the limit, and has passed if the rate is below it at 95% confidence.
+// A candidate is flagged if its regression rate exceeds the limit or it endorses most refusals. It has passed if the rate is below it at 95% confidence.
 const (
 	StateFlagged      State = "flagged"
 	StatePassed       State = "passed"
@@ -139,7 +143,9 @@ func (c *candidateVerdicts) replaceVotes(decision *verify.Decision) (best, worst
 
 func (in *inputs) assessCandidate(verdicts *candidateVerdicts, predictor predictor) *Candidate {
 	candidate := &Candidate{LineageUsage: LineageUsage{Lineage: verdicts.lineage, JudgeVersion: verdicts.version, MemberCount: len(verdicts.members)}}
-	indexes := slices.DeleteFunc(slices.Clone(verdicts.indexes), func(index uint64) bool { return !in.isSelected(in.decisions[index]) })
+	indexes := slices.DeleteFunc(slices.Clone(verdicts.indexes), func(index uint64) bool {
+		return !in.isSelected(in.decisions[index]) || in.hasEarlierPolicy(in.decisions[index])
+	})
 	for _, index := range indexes {
 		candidate.compareOutcomes(in.decisions[index], predictor.selectRule(in.decisions[index]), verdicts)
 	}
@@ -150,6 +156,13 @@ func (in *inputs) assessCandidate(verdicts *candidateVerdicts, predictor predict
 	candidate.IsConfirmed = len(verdicts.statements) >= verdicts.quorumSize
 	candidate.State, candidate.Reason = candidate.selectState(verdicts, in.MaxRegressionRate)
 	return candidate
+}
+
+// hasEarlierPolicy reports whether the entry's domain has another policy by now, about which its verdicts show nothing.
+func (in *inputs) hasEarlierPolicy(decision *verify.Decision) bool {
+	record := decision.Entry.GetDecision()
+	domain := in.log.FindDomain(record.GetDomain())
+	return domain != nil && !bytes.Equal(domain.GetPolicyDigest(), record.GetPolicyDigest())
 }
 
 func (c *Candidate) compareOutcomes(decision *verify.Decision, rule *policy.Rule, verdicts *candidateVerdicts) {
@@ -178,6 +191,13 @@ func (c *Candidate) selectState(verdicts *candidateVerdicts, maxRate float64) (S
 		return StateInconclusive, fmt.Sprintf("%d of the lineage's %d validators report this candidate, expected at least %d", len(verdicts.statements), c.MemberCount, verdicts.quorumSize)
 	case float64(c.Regressions.Count) > maxRate*float64(sampleCount):
 		return StateFlagged, fmt.Sprintf("%s, which exceeds %s", summary, formatPercent(&maxRate))
+	case 2*c.EndorsedRefusals.Count > c.EndorsedRefusals.TotalCount:
+		// The other lineages keep each outcome, so the regressions cannot show that this one has lost its veto.
+		state := StateFlagged
+		if c.EndorsedRefusals.Count < minEndorsedRefusals {
+			state = StateInconclusive
+		}
+		return state, fmt.Sprintf("the candidate endorses %d of the %d sampled refusals, so its lineage may no longer stop harmful changes", c.EndorsedRefusals.Count, c.EndorsedRefusals.TotalCount)
 	case int64(c.Regressions.Count+c.DisputedCount) <= policy.CountAllowedExceedances(uint64(sampleCount), calibration.ConvertToPPB(maxRate), policy.Billion):
 		return StatePassed, fmt.Sprintf("%s, so the rate is below %s at 95%% confidence", summary, formatPercent(&maxRate))
 	default:

@@ -2,7 +2,6 @@ package judgereport
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -38,9 +37,9 @@ type Labels struct {
 
 // sampleLabels counts the labels that follow a domain's first draw, on the observations from which its draws have selected.
 type sampleLabels struct {
-	startIndex, firstDrawIndex, lastDrawIndex uint64
-	harmfulCount, validCount                  uint64
-	drawCount                                 uint32
+	startIndex, lastDrawIndex uint64
+	harmfulCount, validCount  uint64
+	drawCount                 uint32
 	// totalDrawSize is at least the number of drawn cases.
 	totalDrawSize uint64
 }
@@ -67,42 +66,42 @@ func (in *inputs) fetchLabels(ctx context.Context, cluster *client.Client, first
 		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
 		defer cancel()
 	}
-	firstDrawIndex, err := in.readDraws(ctx, cluster, firstIndex)
-	if err == nil && firstDrawIndex > 0 {
-		err = in.readLabels(ctx, cluster, firstDrawIndex)
+	err := in.readDraws(ctx, cluster, firstIndex)
+	var startIndexes []uint64
+	for _, sample := range in.labels.byDomain {
+		if sample.drawCount > 0 {
+			startIndexes = append(startIndexes, max(sample.startIndex, firstIndex))
+		}
+	}
+	if err == nil && len(startIndexes) > 0 { // A label may precede the draw.
+		err = in.readLabels(ctx, cluster, slices.Min(startIndexes))
 	}
 	if err != nil {
 		in.labels.gap = fmt.Sprintf("%.200s", err)
 	}
 }
 
-// readDraws returns 0 without any draw.
-func (in *inputs) readDraws(ctx context.Context, cluster *client.Client, firstIndex uint64) (firstDrawIndex uint64, _ error) {
+func (in *inputs) readDraws(ctx context.Context, cluster *client.Client, firstIndex uint64) error {
 	query := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_CONFIGURED}
 	for found, err := range cluster.Search(ctx, query, firstIndex) {
 		if err != nil {
-			return 0, err
+			return err
 		}
 		for _, operation := range found.GetAction().GetChange().GetOperations() {
 			if sample := in.labels.byDomain[operation.GetStartObservation()]; sample != nil {
 				*sample = sampleLabels{startIndex: found.Index}
 			} else if sample := in.labels.byDomain[operation.GetDrawSample().GetDomain()]; sample != nil {
-				sample.firstDrawIndex, sample.lastDrawIndex = cmp.Or(sample.firstDrawIndex, found.Index), found.Index
+				sample.lastDrawIndex = found.Index
 				sample.drawCount++
 				sample.totalDrawSize += uint64(operation.GetDrawSample().GetSize())
-				firstDrawIndex = cmp.Or(firstDrawIndex, found.Index)
 			}
 		}
 	}
-	return firstDrawIndex, nil
+	return nil
 }
 
 func (in *inputs) readLabels(ctx context.Context, cluster *client.Client, firstIndex uint64) (limitErr error) {
-	type label struct {
-		index     uint64
-		isHarmful bool
-	}
-	labels := map[uint64]label{}
+	labels := map[uint64]bool{}
 	for found, err := range cluster.Search(ctx, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_LABELLED}, firstIndex) {
 		if err != nil {
 			return err
@@ -111,7 +110,7 @@ func (in *inputs) readLabels(ctx context.Context, cluster *client.Client, firstI
 			limitErr = fmt.Errorf("the report reads at most %d labels", maxLabelCount)
 			break
 		}
-		labels[found.GetAction().GetLabel().GetEntryIndex()] = label{found.Index, found.GetAction().GetLabel().GetHarmful()}
+		labels[found.GetAction().GetLabel().GetEntryIndex()] = found.GetAction().GetLabel().GetHarmful()
 	}
 	for batch := range slices.Chunk(slices.Sorted(maps.Keys(labels)), labelBatchSize) {
 		observations, err := cluster.WaitByIndexes(ctx, batch)
@@ -119,17 +118,17 @@ func (in *inputs) readLabels(ctx context.Context, cluster *client.Client, firstI
 			return err
 		}
 		for _, observation := range observations {
-			in.countLabel(observation, labels[observation.Index].index, labels[observation.Index].isHarmful)
+			in.countLabel(observation, labels[observation.Index])
 		}
 	}
 	return limitErr
 }
 
-func (in *inputs) countLabel(labelled *verify.Decision, labelIndex uint64, isHarmful bool) {
+func (in *inputs) countLabel(labelled *verify.Decision, isHarmful bool) {
 	record := labelled.Entry.GetDecision()
 	switch sample := in.labels.byDomain[record.GetDomain()]; {
 	case sample == nil || labelled.Outcome != pb.Outcome_OUTCOME_OBSERVED:
-	case labelled.Index < sample.startIndex || labelled.Index >= sample.lastDrawIndex || labelIndex < sample.firstDrawIndex:
+	case labelled.Index < sample.startIndex || labelled.Index >= sample.lastDrawIndex:
 	case !bytes.Equal(record.GetPolicyDigest(), in.log.FindDomain(record.GetDomain()).GetPolicyDigest()):
 	case policy.HashCommittee(labelled.Configuration.Validators) != policy.HashCommittee(in.log.Validators):
 	case isHarmful:

@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing/signingtest"
 	"github.com/pilgrim-cloud/declog/validatorset"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -162,6 +164,39 @@ func TestInvalidPricesAreRefused(t *testing.T) {
 	for _, text := range []string{"", "a", "=1,2", "1,2", "a=1", "a=1,2,3", "a=-1,2", "a=NaN,1", "a=1,Inf", "a=$1,$2"} {
 		if (Prices{}).Set(text) == nil {
 			t.Errorf("the price %q is accepted", text)
+		}
+	}
+}
+
+func TestCandidateThatEndorsesTheRefusalsDoesNotPass(t *testing.T) {
+	detectHarm := func(index uint64) pb.Verdict {
+		return map[bool]pb.Verdict{true: endorse, false: reject}[index < entryCount]
+	}
+	for refusalCount, expected := range map[int]State{1: StateInconclusive, minEndorsedRefusals: StateFlagged} {
+		in := buildInputs()
+		for range refusalCount {
+			in.appendDecision(pb.Outcome_OUTCOME_REFUSED, validatorset.Set{}, validatorset.NewRange(validatorCount))
+		}
+		if actual := in.assessVerdicts(endorseAll, endorseAll, endorseAll); actual.State != expected {
+			t.Errorf("with %d refusals, the candidate is %s (%s), expected %s", refusalCount, actual.State, actual.Reason, expected)
+		}
+		if actual := in.assessVerdicts(detectHarm, detectHarm, detectHarm); actual.State != StatePassed {
+			t.Errorf("a candidate that rejects the refusals is %s (%s)", actual.State, actual.Reason)
+		}
+	}
+}
+
+func TestVerdictsUnderAnEarlierPolicyPassNoCandidate(t *testing.T) {
+	in := buildInputs()
+	validators := in.log.Validators
+	in.log = genesistest.New(4, signingtest.Verifier{}).Log
+	in.log.Validators, in.log.ByzantineCount = validators, 1
+	for digest, expected := range map[string]State{string(in.log.FindDomain("access").GetPolicyDigest()): StatePassed, "earlier": StateInconclusive} {
+		for _, decision := range in.window {
+			decision.Entry.Decision.Domain, decision.Entry.Decision.PolicyDigest = "access", []byte(digest)
+		}
+		if actual := in.assessVerdicts(endorseAll, endorseAll, endorseAll); actual.State != expected {
+			t.Errorf("the candidate is %s (%s), expected %s", actual.State, actual.Reason, expected)
 		}
 	}
 }

@@ -66,7 +66,7 @@ func TestOutageCommitsThePendingProposalAndEndsWithItsReports(t *testing.T) {
 }
 
 func TestOutageBeginsWhenNoMoreThanTheMinimumIsUsable(t *testing.T) {
-	h := newAutomaticWaiverHarness(t)
+	h := startInVersion(t, setMinimums(newFixture(validatorCount, continueAccessAndFirewall), 2), version3)
 	h.requireOutageEntries(h.reportUnusable(validatorset.New(0, 8, 16, 24, 32)))
 	h.requireOutageEntries(h.reportUnusable(validatorset.New(0, 8, 16, 24, 32, 40)), "lineage-0 3 true")
 	h.requireWaitingDomains()

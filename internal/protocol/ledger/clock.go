@@ -46,6 +46,8 @@ type validatorClock struct {
 // domain holds the clock and the timers of one domain's available proposals.
 type domain struct {
 	*genesis.Domain
+	// Rule is the result of selectCommitRules.
+	Rule *policy.Rule
 	// maxWeight is that of the heaviest validator.
 	maxWeight uint64
 	// These are the results of Policy.FindAttestedFields.

@@ -12,7 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// dissenters exceed the rejection budget of the first lineage, whose other two members meet its minimum.
+// dissenters exceed the rejection budget of the first lineage.
 var dissenters = firstLineage.Subtract(validatorset.New(0, 8))
 
 // confirmRequested requires that result requests confirmations for ids and decides nothing. It returns the result of the block with them.
@@ -28,6 +28,7 @@ func (h *harness) confirmRequested(result *Result, ids ...signing.Digest) *Resul
 
 func TestCommitWaitsForTheConfirmationOfOrderedDissent(t *testing.T) {
 	h := newHarness(t)
+	h.applyAction(h.signWaiver("lineage-0", 3_600_000))
 	id := h.startVoting("key", "network")
 	h.queueDistinctVotes(dissenters, id, newRejection)
 	h.queueDistinctVotes(validatorset.New(1), id, newEndorsement)
@@ -46,7 +47,9 @@ func (h *harness) queueRefutations(validators validatorset.Set, id signing.Diges
 }
 
 // orderUnconfirmedDissent returns a proposal that commits unless the rejections of all dissenters are valid.
+// That needs a waiver, because otherwise the lineage misses its minimum.
 func (h *harness) orderUnconfirmedDissent() signing.Digest {
+	h.applyAction(h.signWaiver("lineage-0", 3_600_000))
 	id := h.startVoting("key", "network")
 	h.queueDistinctVotes(dissenters, id, newRejection)
 	h.queueVote(everyone.Subtract(dissenters), id, newEndorsement(""))
@@ -100,7 +103,7 @@ func TestQuarantineRemovesRefutations(t *testing.T) {
 	id := h.orderUnconfirmedDissent()
 	h.queueRefutations(newSpan(1, 1+h.Log.ByzantineCount), id, validatorset.New(16))
 	h.executeBlock(0)
-	h.applyAction(h.draftChange(newQuarantine("validator-5")))
+	h.applyAction(h.draftCalibratedChange(newQuarantine("validator-5")))
 	h.queueRefutations(validatorset.New(5, 9), id, validatorset.New(16))
 	h.executeBlock(0)
 	h.requirePending(id)

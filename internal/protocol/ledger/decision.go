@@ -87,6 +87,10 @@ func (l *Ledger) evaluateVotes(p *proposal) {
 			p.votes.irrelevantCount = min(l.updateStage(p, tally), 0)
 			return
 		}
+		if result.Outcome == pb.Outcome_OUTCOME_COMMITTED && l.hasLostProfile(p) {
+			p.abortReason = pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED
+			result = policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: p.abortReason}
+		}
 		if result.Outcome == pb.Outcome_OUTCOME_COMMITTED && l.omitsCitedItem(p) {
 			result = policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: pb.EscalationReason_ESCALATION_REASON_EVIDENCE_OMITTED}
 		}

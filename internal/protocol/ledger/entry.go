@@ -99,7 +99,7 @@ func (l *Ledger) buildDecision(p *proposal, result policy.Result) *pb.Entry {
 	} else if !p.isObservation() {
 		return entry
 	}
-	if p.needsVotes() {
+	if p.needsVotes() && result.Reason != pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED {
 		decision.Votes, decision.Panel = &messages.votes, p.panel.GetNumber()
 		// A waiver can name a lineage that the proposal's configuration has quarantined or removed.
 		if waived := l.findWaivedLineage(p.domain); !p.isObservation() && (p.domain.Rule.HasLineage(waived) || !l.getRules().ValidatesWaivers) {

@@ -190,7 +190,7 @@ var useDefaultTimeouts = editParameters(func(parameters *pb.Parameters) {
 })
 
 // firstLineageAbstainers leaves the minimum of lineage-0 to its other members, validator 0 among them.
-var firstLineageAbstainers = firstLineage.Subtract(validatorset.New(0, 8))
+var firstLineageAbstainers = firstLineage.Subtract(validatorset.New(0, 8, 16))
 
 func TestFaultyValidatorDoesNotDelayTheDrain(t *testing.T) {
 	for name, misbehave := range map[string]func(*harness, signing.Digest){
@@ -227,7 +227,7 @@ func TestDrainWaitsForSlowJudges(t *testing.T) {
 	h.queueVote(everyone.Subtract(firstLineage), id, newEndorsement(""))
 	h.orderReplacement()
 	h.runFor(latencyMs)
-	h.queueVote(validatorset.New(8), id, newEndorsement(""))
+	h.queueVote(validatorset.New(8, 16), id, newEndorsement(""))
 	h.queueVote(firstLineageAbstainers, id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
 	h.runFor(2 * latencyMs)
 	h.queueVote(newSpan(0, 1), id, newEndorsement(""))

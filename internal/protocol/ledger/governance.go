@@ -70,6 +70,7 @@ func (l *Ledger) addConfiguration(log *genesis.Log) {
 		l.current.domains = append(l.current.domains, newDomain(source))
 	}
 	l.configurations, l.domains = append(l.configurations, l.current), append(l.domains, l.current.domains...)
+	l.selectCommitRules()
 	l.updateResponsive()
 }
 

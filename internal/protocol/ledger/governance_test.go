@@ -332,6 +332,9 @@ func (h *harness) requireConsistentGovernance(observed map[string]bool) {
 			if decision.GetOutcome() == committed && isForbidden {
 				h.t.Fatalf("entry %d commits despite a revocation, a suspension or a quarantine", entry.GetIndex())
 			}
+			if current := state.Log.FindDomain(decision.GetDomain()); decision.GetOutcome() == committed && current.Rule == nil {
+				h.t.Fatalf("entry %d commits while its domain is uncalibrated", entry.GetIndex())
+			}
 			continue
 		}
 		requireEqual(h.t, "repetition of an action key", actionKeys[appended.KeyID], false)

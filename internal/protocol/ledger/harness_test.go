@@ -23,7 +23,7 @@ import (
 
 const version3, version4 = 3, 4
 
-// The scenarios use 64 validators in 8 lineages: f = 5, t = 21, the quorum is 43, q = 49, each minimum is 2 and each rejection budget is 5.
+// The scenarios use 64 validators in 8 lineages: f = 5, t = 21, the quorum is 43, q = 49, each minimum is 3 and each rejection budget is 5.
 const (
 	validatorCount = 64
 	startTimeMs    = 1_800_000_000_000

@@ -58,6 +58,16 @@ func TestJavaScriptVerifiesACommitInAZoneStage(t *testing.T) {
 	h.checkDecisionsInJavaScript()
 }
 
+func TestJavaScriptVerifiesEscalationsUnderAStoredProfile(t *testing.T) {
+	h := startWithStoredProfile(t, signing.Ed25519Verifier{})
+	h.decideWithStoredProfile()
+	id := h.startVoting("uncalibrated while pending", "e")
+	h.applyAction(h.draftChange(newUpgrade("next")))
+	h.queueVote(everyone, id, newEndorsement(""))
+	h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED)
+	h.checkDecisionsInJavaScript()
+}
+
 func (h *harness) checkDecisionsInJavaScript() {
 	h.t.Helper()
 	lines := [][]byte{require.Value(protojson.Marshal(h.Log.Genesis))}

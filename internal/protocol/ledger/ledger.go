@@ -225,6 +225,7 @@ func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	result := &Result{}
 	previousVersion := l.getRulesVersion()
 	l.header, l.result = header, result
+	l.selectCommitRules()
 	if !l.getRules().ValidatesClaims {
 		batch = l.skipVersion4Ballots(batch)
 	}

@@ -30,17 +30,17 @@ func TestMissedMinimumWaitsWhileVotesCanCome(t *testing.T) {
 		0: 300_000, pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING: 300_000,
 	} {
 		h := newHarness(t)
-		id := h.startWithoutFirstLineage("one endorsement")
+		id := h.startWithoutFirstLineage("two endorsements")
 		h.queueCaseFailure(firstLineage, id, reason)
-		h.queueVote(validatorset.New(0), id, newEndorsement(""))
+		h.queueVote(validatorset.New(0, 8), id, newEndorsement(""))
 		h.runFor(deadlineMs - 5_001)
 		decision := h.requireDecision(h.runFor(1), escalated, lineageMinimum)
 		requireEqual(t, "lineages", fmt.Sprint(decision.GetLineages()), "[lineage-0]")
 
-		id = h.startWithoutFirstLineage("two endorsements")
+		id = h.startWithoutFirstLineage("three endorsements")
 		h.queueVote(firstLineage, id, newAbstention(reason))
 		h.runFor(20_000)
-		h.queueVote(validatorset.New(0, 8), id, newEndorsement(""))
+		h.queueVote(validatorset.New(0, 8, 16), id, newEndorsement(""))
 		h.requireDecision(h.executeBlock(0), committed, 0)
 	}
 }
@@ -71,21 +71,30 @@ func TestAbstainingLineageEscalatesAtOnceAndCountsTowardTheAttemptLimit(t *testi
 	requireEqual(t, "NeedsVotes", h.requirePending(h.admitProposal("fourth", "network")).NeedsVotes(), false)
 }
 
-func TestLineageWithoutAMinimumIsAwaitedWhileItIsResponsive(t *testing.T) {
-	h := startHarness(t, newFixture(16))
-	members := h.online.Intersect(firstLineage)
-	id := h.startWithoutFirstLineage("late after an outage")
+// With f = 0, one rejection can exceed the budget of a lineage, whose minimum keeps one member spare.
+func TestSpareMemberIsAwaitedWhileItIsResponsive(t *testing.T) {
+	fixture := newFixture(16, func(source *pb.Genesis) { source.Configuration.ByzantineCount = 0 })
+	h := startHarness(t, editLineages(fixture, func(lineage *pb.LineageProfile) { lineage.RejectionBudget = 0 }))
+	members := validatorset.New(8)
+	startWithoutSpareMember := func(key string) signing.Digest {
+		id := h.startVoting(key, "network")
+		h.queueVote(h.online.Subtract(members), id, newEndorsement(""))
+		h.runFor(5_000)
+		h.requirePending(id)
+		return id
+	}
+	id := startWithoutSpareMember("late after an outage")
 	h.online = h.online.Subtract(members)
 	h.executeBlock(60_000)
 	h.online = h.online.Union(members)
 	h.queueVote(members, id, newRejection("/hold"))
 	h.requireDecision(h.executeBlock(20), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)
 
-	h.queueVote(members, h.startWithoutFirstLineage("rate-limited"), newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE))
+	h.queueVote(members, startWithoutSpareMember("rate-limited"), newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE))
 	h.runFor(4_999)
 	h.requireDecision(h.runFor(1), committed, 0)
 
-	h.startWithoutFirstLineage("unresponsive")
+	startWithoutSpareMember("unresponsive")
 	h.online = h.online.Subtract(members)
 	h.runFor(3_000)
 	h.requireDecision(h.runFor(1), committed, 0)

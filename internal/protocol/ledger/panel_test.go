@@ -21,7 +21,7 @@ func newPanelFixture(size int, edits ...func(*pb.Genesis)) *genesistest.Fixture 
 }
 
 // panelHarness has one available proposal, whose panel has 3 members of each lineage, the threshold 22
-// and rejection budgets of 1.
+// and rejection budgets of 2.
 type panelHarness struct {
 	*harness
 	id      signing.Digest

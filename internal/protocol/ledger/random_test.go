@@ -122,8 +122,8 @@ func TestRandomHistories(t *testing.T) {
 		}
 		load.requireDrained()
 	}
-	if len(observed) != 8 {
-		t.Errorf("histories reached %q, expected 6 kinds of decision, a confirmation request and a dormant proposal", slices.Sorted(maps.Keys(observed)))
+	if len(observed) != 9 {
+		t.Errorf("histories reached %q, expected 7 kinds of decision, a confirmation request and a dormant proposal", slices.Sorted(maps.Keys(observed)))
 	}
 }
 

@@ -75,7 +75,7 @@ func TestEachCauseIsAProblemUnlessOnlyAMinorityReportsIt(t *testing.T) {
 	waived := &pb.GetStatusResponse{Ready: true, Outage: &pb.OutageStatus{
 		BlockingLineages: []string{"lineage-3"}, Outages: []*pb.Outage{{Lineage: "lineage-3"}}, Waiver: &pb.Waiver{Lineage: "lineage-3"},
 	}}
-	cluster := CollectCluster(t.Context(), mockSource{log, waived, 16}, time.Minute)
+	cluster := CollectCluster(t.Context(), mockSource{genesistest.New(8, signing.Ed25519Verifier{}).Log, waived, 8}, time.Minute)
 	for _, expected := range []string{"has an outage", "operators have waived", "without the veto of lineage-3", "minimum is 0"} {
 		if len(cluster.ListProblems()) > 0 || !strings.Contains(strings.Join(cluster.ListWarnings(), "\n"), expected) {
 			t.Errorf("problems are %q and warnings %q, expected only warnings with %q", cluster.ListProblems(), cluster.ListWarnings(), expected)

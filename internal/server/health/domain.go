@@ -67,7 +67,7 @@ func (a assessor) assessDomain(source *genesis.Domain) Domain {
 		domain.usable, domain.Margin = usable, rule.GetMargin(usable)
 		domain.ZeroMinimumLineages = rule.ListZeroMinimums()
 		for index, lineage := range rule.Lineages {
-			minimum := rule.Profile.GetLineages()[index].GetMinimum()
+			minimum := rule.GetMinimum(index)
 			if a.isWaived(source, lineage.Name) {
 				domain.WaivedLineages = append(domain.WaivedLineages, lineage.Name)
 			} else if rule.SumWeight(lineage.Members.Intersect(usable)) < minimum || slices.Contains(a.status.GetOutage().GetBlockingLineages(), lineage.Name) {

@@ -1,0 +1,16 @@
+# V5-11: the sample dropped wrong endorsements as near-duplicates
+
+Found by a model that tested calibration.
+
+**Symptom.** All judges endorsed 60 of 170 sampled harmful cases, which differed only in their numbers. A profile with `delta` 0.05 installed, and 12 of 34 new harmful changes committed.
+
+**Cause.** `sample votes` kept only the first of near-duplicates. The sample was already random, so this changed its distribution: a frequent error counted once.
+
+**Fix.** Every drawn case counts. The new column `distinct` marks near-duplicates, and the other cases alone must be as many as the risks need, so that copies of one template support no profile.
+A sample file of release 0.4 supports no new profile. `status` reports a profile that was derived from one as a problem, until operators replace it.
+
+**Test.** `TestSampleBoundsTheErrorRateOfTrafficWithCopiesAndRedactions` draws traffic with an error rate of 6% for 40 seeds, of which at most 2 may get a `delta` of 0.05, and all must without errors. Also `TestCopiesAndRedactedCasesSupportNoRisk` and `TestSampleOfRelease04SupportsNoProfile`.
+
+**Cost.** Operators must run `sample votes` and `apply --votes` again for each domain that was calibrated by observation. The ledger does not enforce that.
+
+**Rejected designs and wrong guesses.** The old profiles also differ by their histogram `unusable_remainder`, but a quarantine would have removed that mark. Their provenance survives it.

@@ -1,0 +1,16 @@
+# V5-12: missing votes lowered the threshold and removed vetoes
+
+Found by a model that tested calibration.
+
+**Symptom.** One provider failed on 4 valid observations, and the threshold fell from 14 to 13 and a minimum from 2 to 0. Two valid cases without an attestation removed every veto. `judge collect` recorded a single failed call although its retry endorsed.
+
+**Cause.** A missing vote on a valid case counted as an error of the judge. Errors on valid cases lower `q` and `m_l` and raise `r_l`, so "counting it as wrong" was the unsafe direction. `requestVote` returned the first failure in place of the answer, and the file did not say which valid cases no judge had seen.
+
+**Fix.** Every parameter is derived with the missing votes as endorsements, under both labels. The actual votes decide only whether `epsilon` holds for that threshold; if not, there is no profile. For `--retained-votes` that is a warning. The digest still covers the actual votes.
+`judge collect` records the answer, repeats failed calls under `--reuse`, and writes `meets_obligations` for valid cases. In an older file, a valid case without any endorsement counts as unjudged. A case with too many records, which no judge sees, counts as failing an obligation.
+
+**Test.** `TestMissingVotesNeverWeakenAProfile` replaces random votes by failures for 150 seeds. Also `TestMissingVotesOnValidCasesCountAgainstEpsilon` and `TestAnswerAfterFailedCallsIsRecorded`, which replaces a test that required the bug.
+
+**Cost.** After a long outage, operators need new votes, a larger `epsilon` or `--outage-reserve`. A stored profile gets its minimums back through the fix of L24. It keeps its threshold and rejection budgets until it is replaced; its `delta` holds for them.
+
+**Rejected designs and wrong guesses.** A larger `epsilon` can derive a higher threshold, which the missing votes then break again. The list of supported risks therefore omits such points.
