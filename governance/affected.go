@@ -10,6 +10,8 @@ const (
 	// ActionUnmapped stands for whatever a Terraform resource does outside the shipped domains.
 	// It can have the effect of any action, so a restriction of some actions covers it too.
 	ActionUnmapped = "terraform.unmapped"
+	// TerraformAddressPrefix precedes the address of a Terraform resource in a name.
+	TerraformAddressPrefix = "terraform/"
 	// GrantPrefix precedes an affected name to which a change only grants access. Only restrictions that cover actionGrant apply to it.
 	GrantPrefix = genesis.GrantPrefix
 	actionGrant = "access.grant"

@@ -29,6 +29,10 @@ const (
 // DraftRestriction returns the unsigned action that places a restriction on the resources that pattern selects.
 // It covers all actions if none is given. attestor is empty if an operator signs.
 func (s State) DraftRestriction(reason, attestor, pattern string, actions []string, now time.Time) (*pb.SignedAction, error) {
+	// After `terraform state mv`, a plan equals that of an object that always had the new address.
+	if strings.HasPrefix(pattern, TerraformAddressPrefix) && !strings.HasSuffix(pattern, "*") {
+		return nil, fmt.Errorf("pattern %q is one Terraform address, which its object can leave without a plan; restrict the object's ARN or name", pattern)
+	}
 	restriction := &pb.Restriction{Resource: pattern, Actions: actions, SubmitByMs: now.UnixMilli() + maxRestrictionDelayMs, Attestor: attestor}
 	return s.wrapAction(&pb.Action{Reason: reason, Body: &pb.Action_Restriction{Restriction: restriction}}, nil)
 }

@@ -80,7 +80,23 @@ type identifier struct {
 	value any
 }
 
-// listIdentifiers omits the values that the provider computes, which belong to a new object.
+// newIdentifier ends the name of an object whose identifier the provider has yet to choose. A wildcard would match the restriction of each existing object.
+const newIdentifier = "(new)"
+
+// findNewIdentifier returns the identifier of a new object, with the prefix that the configuration gives it.
+func (m *resourceMapper) findNewIdentifier(attribute, prefixes string) identifier {
+	attribute += "_prefix"
+	if slices.Contains(m.unknownPaths, attribute) {
+		return identifier{attribute, prefixes, unknownValue}
+	}
+	prefix, _ := m.after[attribute].(string)
+	if !listedAttributes[attribute] {
+		prefix = ""
+	}
+	return identifier{attribute, prefixes, prefix + newIdentifier}
+}
+
+// listIdentifiers omits the ID or ARN of a new object if its kind is not known.
 func (m *resourceMapper) listIdentifiers() (identifiers []identifier) {
 	for _, source := range m.resource.listNameSources() {
 		if !matchesAny([]string{source.typePattern}, m.resource.Type) {
@@ -89,8 +105,12 @@ func (m *resourceMapper) listIdentifiers() (identifiers []identifier) {
 		for attribute := range strings.FieldsSeq(source.attributes) {
 			isConfigured := slices.ContainsFunc(m.unknownPaths, func(unknown string) bool { return strings.HasPrefix(unknown+".", attribute+".") })
 			for _, value := range slices.Concat(listElements(m.before[attribute]), listElements(m.after[attribute])) {
-				if m.resource.isListed(nil, attribute) && (isKnownText(value) || value == unknownValue && isConfigured) {
+				switch {
+				case !m.resource.isListed(nil, attribute):
+				case isKnownText(value) || value == unknownValue && isConfigured:
 					identifiers = append(identifiers, identifier{attribute, source.prefixes, value})
+				case value == unknownValue && !m.isUpdate && strings.TrimPrefix(source.prefixes, "arn:") != "":
+					identifiers = append(identifiers, m.findNewIdentifier(attribute, source.prefixes))
 				}
 			}
 		}
@@ -98,20 +118,10 @@ func (m *resourceMapper) listIdentifiers() (identifiers []identifier) {
 	return identifiers
 }
 
-func (m *resourceMapper) hasUnknownIdentifier() bool {
-	return slices.ContainsFunc(m.listIdentifiers(), func(id identifier) bool { return id.value == unknownValue })
-}
-
 // listAffectedNames returns the sorted names under which restrictions and attestations can refer to what the resource changes.
 // A wildcard replaces each part that is unknown or, with hidesSensitiveValues, sensitive, so that restrictions cover every value of it.
 func (m *resourceMapper) listAffectedNames(hidesSensitiveValues bool) []string {
-	names := slices.Concat(m.listGrantedNames(hidesSensitiveValues), m.listKubernetesNames(hidesSensitiveValues), []string{m.formatPlanResource()})
-	if previous := m.resource.PreviousAddress; previous != "" {
-		if block, keys, _ := strings.Cut(previous, "["); hidesSensitiveValues && m.checkCopies("", keys) != nil {
-			previous = block + "[*"
-		}
-		names = append(names, "terraform/"+shortenText(previous))
-	}
+	names := slices.Concat(m.listGrantedNames(hidesSensitiveValues), m.listKubernetesNames(hidesSensitiveValues), m.listReplicaNames(hidesSensitiveValues), m.listCandidateNames(hidesSensitiveValues))
 	region := m.findRegion()
 	location := strings.NewReplacer("{partition}", findPartition(region), "{region}", cmp.Or(region, "*"), "{account}", cmp.Or(m.findBoundAccount(), "*"))
 	for _, id := range m.listIdentifiers() {

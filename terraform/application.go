@@ -18,7 +18,7 @@ import (
 //
 //	state          a write needs                            next state
 //	stateDecided   the values that were decided             stateDecided
-//	stateExempt    exempt values, known identifiers         stateExempt
+//	stateExempt    exempt values that the plan showed       stateExempt
 //	stateDeferred  a decision on its final values           stateDecided, if the write succeeds
 //
 // A write that agrees with the plan, but not with the first two rows, is treated as deferred.
@@ -35,6 +35,8 @@ type Application struct {
 	// plan has the final values of each resource that was written.
 	plan      *Plan
 	resources []*pendingResource
+	// occurrences counts the writes with several candidates, by their values.
+	occurrences map[string]int
 }
 
 type resourceState int
@@ -49,10 +51,11 @@ type pendingResource struct {
 	// planned is the change as the saved plan has it. current is its element of Application.plan.
 	planned, current *resourceChange
 	state            resourceState
+	wasDeferred      bool
 	// account is empty unless the plan binds one.
 	account string
-	// hasUnknownIdentifier is set if only the final values show which restrictions cover the resource.
-	hasUnknownIdentifier bool
+	// mapper has the decision that covers the resource's writes. Its unknownPaths are set if only the final values show which restrictions apply.
+	mapper *resourceMapper
 	// operations have not begun. unfinishedCount also counts those that are running or have failed.
 	operations      []string
 	unfinishedCount int
@@ -77,13 +80,13 @@ func CreateApplication(directory string, original *Plan) (*Application, error) {
 	for index, r := range plan.document.ResourceChanges {
 		changes[objectKey{r.Address, r.Deposed}] = &plan.document.ResourceChanges[index]
 	}
-	a := &Application{Workspace: workspace, plan: &plan}
+	a := &Application{Workspace: workspace, plan: &plan, occurrences: map[string]int{}}
 	for _, m := range mappers {
 		r := m.resource
 		if r.ProviderName == builtinProvider { // It has no process, and changes only the state.
 			continue
 		}
-		pending := &pendingResource{planned: r, current: changes[objectKey{r.Address, r.Deposed}], state: m.state, hasUnknownIdentifier: m.hasUnknownIdentifier()}
+		pending := &pendingResource{planned: r, current: changes[objectKey{r.Address, r.Deposed}], state: m.state, wasDeferred: m.state == stateDeferred, mapper: m}
 		pending.operations = slices.DeleteFunc(slices.Clone(r.Change.Actions), func(action string) bool { return action == "forget" || action == "no-op" })
 		if pending.unfinishedCount = len(pending.operations); IsAWSProvider(r.ProviderName) {
 			pending.account = m.findBoundAccount()
@@ -157,29 +160,37 @@ func (a *Application) RecordRead(resourceType string, values map[string]any) {
 type Step struct {
 	// Workspace is nil if Application.Workspace covers the write. Otherwise its changes and exemptions must be claimed first.
 	Workspace *Workspace
+	// Aliases, if set, has no changes. Its restrictions must be checked first.
+	Aliases *Workspace
 	// ObjectID is the same for both writes of a replacement.
 	ObjectID string
 
 	application       *Application
 	resource          *pendingResource
+	candidates        []*pendingResource
 	write             *Write
 	holdsEffectsMutex bool
 }
 
 // BeginWrite returns an error if the write is not in the plan, or if its object has changed since the plan.
 func (a *Application) BeginWrite(write *Write) (*Step, error) {
-	resource, isCovered := a.reserveOperation(write)
+	resource, candidates, isCovered := a.reserveOperation(write)
 	if resource == nil {
 		return nil, fmt.Errorf("the plan has no operation %s on a resource %s with these values in account %q", write.getOperation(), write.Type, write.Account)
 	}
-	step := &Step{ObjectID: joinAddress(resource.planned.Address, resource.planned.Deposed), application: a, resource: resource, write: write}
+	step := &Step{ObjectID: joinAddress(resource.planned.Address, resource.planned.Deposed), application: a, resource: resource, candidates: candidates, write: write}
 	if mapping, _ := findResourceType(resource.planned); !isCovered && mapping.readEffects != nil {
 		a.effectsMutex.Lock()
 		step.holdsEffectsMutex = true
 	}
-	err := step.CheckCurrentObject()
+	err := resource.planned.wrapError(write.readCurrentObjects())
 	if err == nil && !isCovered {
-		step.Workspace, err = a.mapFinalValues(resource, write)
+		step.Workspace, err = step.mapFinalValues()
+	} else if err == nil {
+		a.mutex.Lock()
+		step.Aliases = step.listAliases()
+		a.mutex.Unlock()
+		err = step.checkOwner()
 	}
 	if err != nil {
 		step.Finish(nil, false)
@@ -188,19 +199,19 @@ func (a *Application) BeginWrite(write *Write) (*Step, error) {
 	return step, nil
 }
 
-// reserveOperation returns the resource of write, or nil, and whether Workspace covers the write.
-func (a *Application) reserveOperation(write *Write) (selected *pendingResource, isCovered bool) {
+// reserveOperation returns the candidate whose operation write uses, or nil, and whether Workspace covers the write.
+func (a *Application) reserveOperation(write *Write) (selected *pendingResource, candidates []*pendingResource, isCovered bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	operation := write.getOperation()
-	for _, r := range a.resources {
+	operation, candidates := write.getOperation(), a.listCandidates(write)
+	for _, r := range candidates {
 		// The decision on a deferred replacement is that of its creation.
 		awaitsCreation := r.state == stateDeferred && write.Planned == nil && r.planned.Change.After != nil
-		if !slices.Contains(r.operations, operation) || awaitsCreation || r.account != "" && r.account != write.Account || !write.matchesPlan(r.planned) {
+		if !slices.Contains(r.operations, operation) || awaitsCreation {
 			continue
 		}
 		isCovered = r.state == stateDecided && write.matchesDecision(r.planned) ||
-			r.state == stateExempt && !r.hasUnknownIdentifier && a.plan.findExemption(r.buildFinalChange(write)) != nil
+			r.state == stateExempt && len(r.mapper.unknownPaths) == 0 && a.plan.findExemption(r.buildFinalChange(write)) != nil
 		if isCovered || r.state == stateDeferred {
 			selected = r
 			break
@@ -210,7 +221,7 @@ func (a *Application) reserveOperation(write *Write) (selected *pendingResource,
 	if selected != nil {
 		selected.operations = slices.DeleteFunc(selected.operations, func(other string) bool { return other == operation })
 	}
-	return selected, isCovered
+	return selected, candidates, isCovered
 }
 
 func (r *pendingResource) buildFinalChange(write *Write) *resourceChange {
@@ -227,32 +238,59 @@ func (r *pendingResource) buildFinalChange(write *Write) *resourceChange {
 	return &final
 }
 
-// mapFinalValues maps one resource together with the known and the written values of all others.
-func (a *Application) mapFinalValues(r *pendingResource, write *Write) (*Workspace, error) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
+// mapFinalChange calls mapChange with the mapper of final, which replaces r beside the known and the written values of all other resources.
+// The caller must hold a.mutex.
+func (a *Application) mapFinalChange(r *pendingResource, final *resourceChange, mapChange func(*resourceMapper) error) error {
 	previous := *r.current
 	defer func() { *r.current = previous }()
-	*r.current = *r.buildFinalChange(write)
-	workspace := *a.Workspace
-	mappers := a.plan.readResources(workspace.digestKey)
-	mapper := mappers[slices.IndexFunc(mappers, func(m *resourceMapper) bool { return m.resource.write == write })]
-	workspace.Changes, workspace.ExemptResources = nil, mapper.appendExemptResource(nil)
-	if len(workspace.ExemptResources) > 0 {
-		mapper.state = stateExempt
-		workspace.references = listReferences(mapper)
-		return &workspace, nil
+	*r.current = *final
+	mappers := a.plan.readResources(a.Workspace.digestKey)
+	return mapChange(mappers[slices.IndexFunc(mappers, func(m *resourceMapper) bool { return m.resource.write == final.write })])
+}
+
+func (s *Step) mapFinalValues() (*Workspace, error) {
+	a, r := s.application, s.resource
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	final, workspace := r.buildFinalChange(s.write), *a.Workspace
+	if len(s.candidates) > 1 {
+		for _, candidate := range s.candidates {
+			final.candidates = append(final.candidates, candidate.planned)
+		}
+		key := fmt.Sprintf("%q %q %#v %#v", s.write.Type, s.write.Account, s.write.Prior, final.Change.After)
+		a.occurrences[key]++
+		final.occurrence = a.occurrences[key]
 	}
-	if err := mapper.mapResource(); err != nil {
+	err := a.mapFinalChange(r, final, func(m *resourceMapper) (err error) {
+		if workspace.ExemptResources = m.appendExemptResource(nil); len(workspace.ExemptResources) > 0 {
+			m.state = stateExempt
+		} else {
+			err = m.mapResource()
+		}
+		r.mapper, workspace.Changes, workspace.references = m, collectChanges(m), listReferences(m)
+		return err
+	})
+	if err == nil && len(workspace.Changes) > 0 {
+		err = s.checkOtherCandidates()
+	}
+	if err != nil {
 		return nil, err
 	}
-	workspace.Changes, workspace.references = collectChanges(mapper), listReferences(mapper)
 	return &workspace, workspace.writeChanges()
 }
 
 // CheckCurrentObject returns an error if the object has changed since the plan. Call it again after a decision, which can take minutes.
 func (s *Step) CheckCurrentObject() error {
-	return s.resource.planned.wrapError(s.write.checkCurrentObject())
+	if err := s.write.readCurrentObjects(); err != nil {
+		return s.resource.planned.wrapError(err)
+	}
+	return s.checkOwner()
+}
+
+func (s *Step) checkOwner() error {
+	s.application.mutex.Lock()
+	defer s.application.mutex.Unlock()
+	return s.resource.planned.wrapError(s.resource.mapper.checkCurrentOwner(s.write.owner))
 }
 
 // CompletesChange reports whether one of the step's changes is applied once its write succeeds.
@@ -272,6 +310,9 @@ func (s *Step) Finish(newState map[string]any, isApplied bool) {
 	defer a.mutex.Unlock()
 	if newState != nil { // A failed write can also have changed the object.
 		r.current.write, r.current.Change.After, r.current.Change.AfterUnknown = s.write, newState, nil
+		for _, other := range s.listOtherBlocks() { // The marks of each candidate apply to the result.
+			a.plan.postponedReads = append(a.plan.postponedReads, stateResource{other.planned.resourceIdentity, newState, other.planned.Change.AfterSensitive})
+		}
 	}
 	if r.current.isApplied = isApplied; isApplied {
 		if r.unfinishedCount--; r.state == stateDeferred {

@@ -38,7 +38,8 @@ func parseObject(members string) object {
 func newWrite(resourceType, prior, planned string) *terraform.Write {
 	return &terraform.Write{
 		Provider: providerAddress, Type: resourceType, Account: otherAccount, Prior: parseObject(prior), Planned: parseObject(planned), Config: parseObject(planned),
-		ReadObject: func(string) (object, error) { return parseObject(prior), nil },
+		ReadObject:      func(string) (object, error) { return parseObject(prior), nil },
+		ReadOtherObject: func(_ string, state object) (object, error) { return state, nil },
 	}
 }
 
@@ -157,13 +158,28 @@ func TestProviderRunsOnlyIfItIsTrustedAndHasItsChecksum(t *testing.T) {
 		return fmt.Sprintf("provider \"registry.opentofu.org/hashicorp/%s\" {\nversion = \"1.0.0\"\nhashes = [%q]\n}\n", name, require.Value(dirhash.HashDir(directory, "", dirhash.Hash1)))
 	}
 	aws, external := installProvider("aws"), installProvider("external")
-	for _, c := range []struct{ locks, trusted, expected string }{
-		{aws, "", "1 <nil>"}, {aws + external, "hashicorp/external", "2 <nil>"}, {aws + external, "", "--trust-provider"},
-		{strings.Replace(aws, "h1:", "h1:A", 1), "", "has the checksum"}, {"", "", "outside the proxy"},
+	for _, c := range []struct {
+		locks, directoryLocks, trusted, expected string
+		mayRun                                   bool
+	}{
+		{aws, aws, "", "1 <nil>", true}, {aws + external, "", "hashicorp/external", "2 <nil>", true}, {aws + external, "", "", "--trust-provider", false},
+		{strings.Replace(aws, "h1:", "h1:A", 1), "", "", "has the checksum", false}, {"", "", "", "outside the proxy", true},
+		{aws, aws + external, "", "selects provider", false}, {aws, strings.Replace(aws, "1.0.0", "2.0.0", 1), "", "selects provider", false},
 	} {
-		plan := require.Value(createArchive(t, formatGrantPlan("aws", formatProvider("aws", "")), map[string]string{".terraform.lock.hcl": c.locks}).ReadPlan(t.Context()))
-		if providers, err := plan.ListInstalledProviders([]string{c.trusted}); !strings.Contains(fmt.Sprintln(len(providers), err), c.expected) {
+		saved, directory := createArchive(t, formatGrantPlan("aws", formatProvider("aws", "")), map[string]string{".terraform.lock.hcl": c.locks}), t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(directory, ".terraform.lock.hcl"), []byte(c.directoryLocks), 0o600))
+		saved.Command = []string{"sh", "-c", `cat "$0" && touch "${1#-chdir=}/shown"`, saved.Command[3], "-chdir=" + directory}
+		saved.VerifiesProviders, saved.TrustedProviders = true, []string{c.trusted}
+		var providers []terraform.InstalledProvider
+		plan, err := saved.ReadPlan(t.Context())
+		if err == nil {
+			providers, err = plan.ListInstalledProviders()
+		}
+		if !strings.Contains(fmt.Sprintln(len(providers), err), c.expected) {
 			t.Errorf("providers are %v with error %v, expected %q", providers, err, c.expected)
+		}
+		if _, err := os.Stat(filepath.Join(directory, "shown")); (err == nil) != c.mayRun { // V5-84: show starts the providers.
+			t.Errorf("%q: show ran = %t, expected %t", c.expected, err == nil, c.mayRun)
 		}
 	}
 }

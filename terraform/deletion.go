@@ -1,7 +1,10 @@
 package terraform
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,6 +25,59 @@ var protectionAttributes = []string{"deletion_protection", "deletion_protection_
 // copyAttributes name the data store that another is a copy of, or is copied to.
 var copyAttributes = []string{"replicate_source_db", "replication_configuration", "replication_source_identifier", "snapshot_id", "volume_id"}
 
+// settingBlocks are the blocks of data stores that describe only the store itself. Any other, such as replica, can be data that is destroyed with it.
+var settingBlocks = newNameSet(`advanced_security_options aiml_options attribute auto_tune_options blue_green_update cache_nodes cluster_config cluster_mode
+	cluster_nodes cognito_options cors_rule deployment_strategy_options domain_endpoint_options ebs_options encrypt_at_rest encryption_configuration
+	global_secondary_index grant identity_center_options image_scanning_configuration image_tag_mutability_exclusion_filter import_table lifecycle_policy
+	lifecycle_rule listener_endpoint local_secondary_index log_delivery_configuration log_publishing_options logging master_user_secret node_group_configuration
+	node_to_node_encryption object_lock_configuration off_peak_window_options on_demand_throughput point_in_time_recovery protection replication_configuration
+	restore_to_point_in_time s3_import scaling_configuration server_side_encryption server_side_encryption_configuration serverless_v2_scaling_configuration
+	serverlessv2_scaling_configuration size_in_bytes snapshot_options software_update_options stream_mode_details ttl versioning vpc_options warm_throughput website`)
+
+var regionName = compileLazily(`^[a-z]+(-[a-z]+)+-\d$`)
+
+// listDestroyedBlocks returns, by attribute, the blocks of a data store that the change removes or alters, except settingBlocks.
+func (m *resourceMapper) listDestroyedBlocks() map[string][]attributes {
+	blocks := map[string][]attributes{}
+	for name, value := range m.before {
+		elements, _ := value.([]any)
+		for _, element := range elements {
+			block, isBlock := element.(attributes)
+			isKept := m.isUpdate && slices.ContainsFunc(listElements(m.after[name]), func(other any) bool { return reflect.DeepEqual(other, element) })
+			if isBlock && !isKept && !settingBlocks[name] && slices.Contains(dataStoreTypes, m.resource.Type) {
+				blocks[name] = append(blocks[name], block)
+			}
+		}
+	}
+	return blocks
+}
+
+// listReplicaNames returns the store's ARN in the region of each result of listDestroyedBlocks. A region that is absent or sensitive is a wildcard.
+func (m *resourceMapper) listReplicaNames(hidesSensitiveValues bool) (names []string) {
+	const regionField = 3
+	arn, _ := m.before["arn"].(string)
+	fields := strings.SplitN(arn, ":", regionField+2)
+	if len(fields) < regionField+2 {
+		return nil
+	}
+	isSensitive := func(attribute, value string) bool {
+		return hidesSensitiveValues && m.isSensitiveIdentifier(identifier{attribute: attribute, value: value})
+	}
+	if isSensitive("arn", arn) { // listAffectedNames has a wildcard for the whole service.
+		return nil
+	}
+	for name, blocks := range m.listDestroyedBlocks() {
+		for _, block := range blocks {
+			region, _ := cmp.Or(block["region_name"], block["region"]).(string)
+			if fields[regionField] = region; !regionName().MatchString(region) || isSensitive(name, region) {
+				fields[regionField] = "*"
+			}
+			names = append(names, strings.Join(fields, ":"))
+		}
+	}
+	return names
+}
+
 // addDeletionChange requires a backup that is no older than the reference time.
 func addDeletionChange(m *resourceMapper) {
 	if m.after != nil {
@@ -34,6 +90,9 @@ func addDeletionChange(m *resourceMapper) {
 		if !isEmpty(m.before[name]) {
 			m.addGap("attribute %s protects the data", name)
 		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.listDestroyedBlocks())) {
+		m.addGap("the deletion can also destroy the data of block %s", name)
 	}
 	checkDeletedCopies(m)
 	if name := m.resource.findSensitiveName(); name != "" {

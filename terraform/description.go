@@ -38,7 +38,7 @@ type resourceDescription struct {
 func (m *resourceMapper) describeResource(isUnmapped bool) (values []byte) {
 	r := m.resource
 	m.description = resourceDescription{
-		Address: shortenText(r.Address), Type: shortenText(r.Type), Operations: r.Change.Actions, Deposed: r.Deposed, Target: m.findTarget(),
+		Address: shortenText(r.formatAddress()), Type: shortenText(r.Type), Operations: r.Change.Actions, Deposed: r.Deposed, Target: m.findTarget(),
 		Plan: m.plan.computeID(m.plan.digestKey), Restrictions: m.listRestrictions(), Affects: m.listAffectedNames(true),
 	}
 	m.setDigest(isUnmapped)
@@ -93,6 +93,9 @@ func (m *resourceMapper) fitAttributes(values attributes) (fitted attributes, is
 // setDigest covers the whole plan, so that the change belongs to no other: the resources of a plan act together.
 func (m *resourceMapper) setDigest(isUnmapped bool) {
 	inputs := []any{m.description.Target}
+	if m.resource.occurrence > 1 { // A decision is claimed once.
+		inputs = append(inputs, attributes{"occurrence": m.resource.occurrence})
+	}
 	if isUnmapped { // This makes Change.CreatedAt true.
 		inputs = append(inputs, m.plan.ReferenceTime.Unix())
 	}

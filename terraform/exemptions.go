@@ -39,7 +39,7 @@ func (m *resourceMapper) appendExemptResource(exempt []ExemptResource) []ExemptR
 	}
 	_, names := p.readRequestedValues(r)
 	return append(exempt, ExemptResource{
-		Address: r.Address, Operations: r.Change.Actions, Attributes: names, Exemption: exemption.GetName(),
+		Address: r.formatAddress(), Operations: r.Change.Actions, Attributes: names, Exemption: exemption.GetName(),
 	})
 }
 

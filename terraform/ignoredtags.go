@@ -1,6 +1,8 @@
 package terraform
 
 import (
+	"fmt"
+	"os"
 	"slices"
 	"strings"
 )
@@ -36,8 +38,20 @@ func maySelectProtectionTag(argument string, element any) bool {
 
 // checkIgnoredTags reports a gap if a mapped change depends on the tags of an existing object, and the plan can lack one that protects it.
 func (m *resourceMapper) checkIgnoredTags() {
-	hasOwner := len(m.ownerTags) > 1 // listOwnerTags returns two elements for each owner, and at most one for the provider.
-	if (m.before != nil || hasOwner) && m.plan.mayIgnoreProtectionTag() {
+	if (m.before != nil || m.hasPlannedOwner) && m.plan.mayIgnoreProtectionTag() {
 		m.addGap("the provider's ignore_tags can hide a tag that protects the resource")
 	}
+}
+
+// checkIgnoredTagVariables returns an error if the environment makes the AWS provider hide tags, which no plan shows.
+func (p *Plan) checkIgnoredTagVariables() error {
+	if !slices.ContainsFunc(p.document.ResourceChanges, func(r resourceChange) bool { return IsAWSProvider(r.ProviderName) }) {
+		return nil
+	}
+	for _, variable := range os.Environ() {
+		if name, value, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "TF_AWS_IGNORE_TAGS_") && value != "" {
+			return fmt.Errorf("the environment variable %s can hide a tag that protects a resource; unset it, use the provider's block ignore_tags, and plan again", name)
+		}
+	}
+	return nil
 }

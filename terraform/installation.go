@@ -1,10 +1,14 @@
 package terraform
 
 import (
+	"archive/zip"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path"
@@ -33,33 +37,76 @@ type providerLock struct {
 	Rest    hcl.Body `hcl:",remain"`
 }
 
-// ListInstalledProviders returns each provider that applying a saved plan can start. A provider runs with the pipeline's credentials,
-// so it must be hashicorp/aws, one that changes only the state, or one of trustedAddresses.
-func (p *Plan) ListInstalledProviders(trustedAddresses []string) (providers []InstalledProvider, err error) {
+// readLockFile returns no locks if directory has no lock file.
+func readLockFile(directory fs.FS) ([]providerLock, error) {
+	source, err := directory.Open(lockMember)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	text, err := io.ReadAll(io.LimitReader(source, maxSourceBytes+1))
+	if err != nil || len(text) > maxSourceBytes {
+		return nil, cmp.Or(err, fmt.Errorf("%s exceeds the limit of %d bytes", lockMember, maxSourceBytes))
+	}
 	var file struct {
 		Locks []providerLock `hcl:"provider,block"`
 		Rest  hcl.Body       `hcl:",remain"`
 	}
-	if err := hclsimple.Decode(lockMember, p.origin.lockFile, nil, &file); err != nil {
+	err = hclsimple.Decode(lockMember, text, nil, &file)
+	return file.Locks, err
+}
+
+// verifyProviders returns each provider that showing or applying the saved plan can start, and runs no program. A provider gets the
+// pipeline's credentials, so it must be hashicorp/aws, one that changes only the state, or one of TrustedProviders.
+func (s SavedPlan) verifyProviders(content []byte) (providers []InstalledProvider, err error) {
+	archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content)))
+	if err != nil {
+		return nil, fmt.Errorf("%s is no archive, so its providers are not known: %w", s.Path, ErrSavedPlanRequired)
+	}
+	locks, err := readLockFile(archive)
+	if err != nil {
 		return nil, fmt.Errorf("read the saved plan's dependency locks: %w", err)
 	}
-	for _, address := range p.listProviderAddresses() {
-		if address != builtinProvider && !slices.ContainsFunc(file.Locks, func(lock providerLock) bool { return lock.Address == address }) {
-			return nil, fmt.Errorf("provider %s is not in the saved plan's dependency lock file, so it would run outside the proxy", address)
-		}
-	}
-	for _, lock := range file.Locks {
+	directory := planOrigin{command: s.Command, directory: s.findDirectory()}.getWorkingDirectory()
+	for _, lock := range locks {
 		name := normalizeProvider(lock.Address)
-		if name != awsProvider && !stateOnlyProviders[name] && !slices.ContainsFunc(trustedAddresses, func(trusted string) bool { return normalizeProvider(trusted) == name }) {
+		if name != awsProvider && !stateOnlyProviders[name] && !slices.ContainsFunc(s.TrustedProviders, func(trusted string) bool { return normalizeProvider(trusted) == name }) {
 			return nil, fmt.Errorf("provider %s can run code with the pipeline's credentials; pass --trust-provider %s to permit it", lock.Address, name)
 		}
-		provider, err := lock.findInstallation(p.origin.getWorkingDirectory())
+		provider, err := lock.findInstallation(directory)
 		if err != nil {
 			return nil, fmt.Errorf("provider %s %s: %w", lock.Address, lock.Version, err)
 		}
 		providers = append(providers, provider)
 	}
-	return providers, nil
+	return providers, checkDirectoryLocks(directory, locks)
+}
+
+// checkDirectoryLocks returns an error unless the lock file in directory, from which `show` selects its providers, has only versions of planLocks.
+func checkDirectoryLocks(directory string, planLocks []providerLock) error {
+	path := filepath.Join(directory, lockMember)
+	locks, err := readLockFile(os.DirFS(cmp.Or(directory, ".")))
+	if err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	for _, lock := range locks {
+		if !slices.ContainsFunc(planLocks, func(other providerLock) bool { return other.Address == lock.Address && other.Version == lock.Version }) {
+			return fmt.Errorf("%s selects provider %s %s, which the saved plan's dependency lock file lacks; plan again", path, lock.Address, lock.Version)
+		}
+	}
+	return nil
+}
+
+// ListInstalledProviders returns the providers of a plan that was read with SavedPlan.VerifiesProviders.
+func (p *Plan) ListInstalledProviders() ([]InstalledProvider, error) {
+	for _, address := range p.listProviderAddresses() {
+		if address != builtinProvider && !slices.ContainsFunc(p.origin.providers, func(provider InstalledProvider) bool { return provider.Address == address }) {
+			return nil, fmt.Errorf("provider %s is not in the saved plan's dependency lock file, so it would run outside the proxy", address)
+		}
+	}
+	return p.origin.providers, nil
 }
 
 func (p *Plan) listProviderAddresses() (addresses []string) {
@@ -103,7 +150,9 @@ func (l providerLock) findInstallation(workingDirectory string) (provider Instal
 
 // planOrigin is the file of a saved plan, and how it was read.
 type planOrigin struct {
-	content, lockFile []byte
+	content []byte
+	// providers is the result of verifyProviders.
+	providers []InstalledProvider
 	// command is the program and its arguments before `show`, and ran in directory.
 	command   []string
 	directory string

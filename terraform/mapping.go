@@ -31,7 +31,10 @@ const (
 	maxGapCount  = 12
 )
 
-const awsProvider = "hashicorp/aws"
+const (
+	awsProvider   = "hashicorp/aws"
+	addressPrefix = governance.TerraformAddressPrefix
+)
 
 // compileLazily keeps the compilation out of the start of each program that links this package.
 func compileLazily(pattern string) func() *regexp.Regexp {
@@ -103,6 +106,8 @@ type planMapper struct {
 	sensitiveDocument string
 	// sensitiveValues is the result of listSensitiveValues.
 	sensitiveValues []sensitiveValue
+	// getResourceValues caches listResourceValues.
+	getResourceValues func() []stateResource
 	// getUnmarkedCopies caches listUnmarkedCopies.
 	getUnmarkedCopies func() map[string]string
 	// providers caches listProviderBlocks.
@@ -164,7 +169,7 @@ func (p *Plan) readResources(digestKey []byte) (mappers []*resourceMapper) {
 		providers: map[string]map[providerAddress]*providerBlock{}, resources: map[string]*resourceMapper{}, sensitiveDocument: p.findSensitiveDocument(),
 		sensitiveValues: p.listSensitiveValues(),
 	}
-	shared.getUnmarkedCopies = sync.OnceValue(shared.listUnmarkedCopies)
+	shared.getResourceValues, shared.getUnmarkedCopies = sync.OnceValue(p.listResourceValues), sync.OnceValue(shared.listUnmarkedCopies)
 	shared.observeAccounts()
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned, p.listEphemeralChanges()) {
 		if mapper := shared.readResource(&resource); resource.hasEffect() {
@@ -231,8 +236,8 @@ type resourceMapper struct {
 	unknownPaths []string
 	// hasSensitiveOldValue is set if the state marks a listed attribute, or a part of the ID or ARN, as sensitive.
 	hasSensitiveOldValue bool
-	// ownerTags is the result of listOwnerTags.
-	ownerTags []any
+	// hasPlannedOwner is set if the plan shows the security group of a rule, or the principal of a policy.
+	hasPlannedOwner bool
 	// description is the member terraform of each change.
 	description resourceDescription
 	changes     []Change
@@ -247,6 +252,10 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 		plan: p, resource: resource, providers: p.findProviderBlocks(resource.resourceIdentity, resource.Deposed),
 		before: resource.getOldValues(), after: resource.getNewValues(), unknownPaths: p.listConfiguredUnknowns(resource),
 	}
+	for _, candidate := range resource.candidates {
+		m.providers = append(m.providers, p.findProviderBlocks(candidate.resourceIdentity, candidate.Deposed)...)
+	}
+	m.providers = slices.Compact(m.providers)
 	// Terraform can omit the mark of an unchanged value on the old side.
 	m.hasSensitiveOldValue = resource.findSensitivePath(m.before, resource.Change.BeforeSensitive) != "" ||
 		resource.findSensitivePath(m.before, resource.Change.AfterSensitive) != "" || resource.findSensitiveName() != "" || p.hasComputedCopy(resource) ||
@@ -306,8 +315,8 @@ func (m *resourceMapper) mapResource() error {
 		if m.describeResource(false) != nil {
 			m.addGap("the values do not fit into a change")
 		}
-		m.ownerTags = m.listOwnerTags()
 		m.mapping.addChanges(m)
+		m.checkOwner()
 		m.checkAttributes()
 		m.checkAccount()
 		m.checkIgnoredTags()
@@ -352,11 +361,11 @@ func (m *resourceMapper) checkAttributes() {
 
 // formatPlanResource names a resource by its address, for lack of an identifier in the cloud.
 func (m *resourceMapper) formatPlanResource() string {
-	return "terraform/" + shortenText(m.resource.Address)
+	return addressPrefix + shortenText(m.resource.formatAddress())
 }
 
 func (m *resourceMapper) formatReason() string {
-	return "Terraform resource " + shortenText(m.resource.Address)
+	return "Terraform resource " + shortenText(m.resource.formatAddress())
 }
 
 // shortenText replaces the end of a long text with a digest of all of it.
@@ -383,7 +392,7 @@ func (m *resourceMapper) addPlanTimeGap(format string, arguments ...any) {
 func (m *resourceMapper) buildChange(action, resource string, content attributes) (Change, error) {
 	content["terraform"] = m.description
 	canonical, err := justification.CanonicalizeContent(m.encodeJSON(content))
-	return Change{Change: &pb.Change{Action: action, Resource: resource, Content: canonical}, Address: m.resource.Address}, err
+	return Change{Change: &pb.Change{Action: action, Resource: resource, Content: canonical}, Address: m.resource.formatAddress()}, err
 }
 
 // changeTraits says how addChange treats a change.
@@ -400,7 +409,6 @@ type changeTraits struct {
 // addChange adds a change of a shipped domain. One with a sensitive value cannot enter the log, so it becomes a gap,
 // or an error if validators would refuse it: operators must not approve a violation that they cannot see.
 func (m *resourceMapper) addChange(action, resource string, content attributes, traits changeTraits) {
-	m.checkOwnerRestriction(action)
 	copyErr := m.checkContentCopies(action, resource, content)
 	traits.isSensitive = traits.isSensitive || copyErr != nil && action == actionRemoveRule
 	switch change, err := m.buildChange(action, resource, content); {

@@ -22,7 +22,7 @@ func (p *Plan) listMoves() (moves []resourceChange) {
 func (w *Workspace) checkMoves(record *pb.RestrictionRecord) error {
 	state := governance.State{Restrictions: []*pb.RestrictionRecord{record}}
 	isCovered := func(address string) bool {
-		return state.FindRestrictionFunc([]string{"terraform/" + shortenText(address)}, func(string) bool { return true }) != nil
+		return state.FindRestrictionFunc([]string{addressPrefix + shortenText(address)}, func(string) bool { return true }) != nil
 	}
 	for _, r := range w.moves {
 		if isCovered(r.PreviousAddress) && !isCovered(r.Address) {

@@ -54,7 +54,7 @@ func (p *Plan) configuresNewBucket(setting *resourceChange) bool {
 	}
 	return isKnownText(name) && slices.ContainsFunc(p.document.ResourceChanges, func(bucket resourceChange) bool {
 		return bucket.Type == bucketType && bucket.ProviderName == setting.ProviderName && bucket.isCreation() &&
-			findValue(bucket.Change.After, "bucket") == name && (bucket.isApplied || p.refersToBucket(setting, &bucket))
+			findValue(bucket.Change.After, "bucket") == name && (bucket.isApplied || setting.write == nil && p.refersToBucket(setting, &bucket))
 	})
 }
 

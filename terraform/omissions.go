@@ -14,6 +14,8 @@ var ErrSavedPlanRequired = errors.New(savedPlanAdvice)
 // versionWithoutEphemerals matches the versions of Terraform that write the member complete and have no ephemeral resources.
 var versionWithoutEphemerals = compileLazily(`^1\.[89]\.`)
 
+var connectionCredential = compileLazily(`[._](password|private_key|certificate)$`)
+
 // metaArguments do not reach the provider.
 var metaArguments = newNameSet("count depends_on for_each lifecycle.enabled provider")
 
@@ -59,6 +61,26 @@ func (m *resourceMapper) checkCode() error {
 			if !isConstantExpression(expression) {
 				return errors.New("no plan shows the arguments of its provisioner; make them constants")
 			}
+		}
+		if provisioner.Type != "local-exec" {
+			if err := m.checkConnection(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkConnection returns an error unless the sources show that each argument of the resource's connection blocks is constant or a credential.
+func (m *resourceMapper) checkConnection() error {
+	paths, isDeclared := m.plan.findArgumentPaths(m.resource.Address)
+	if !isDeclared {
+		return fmt.Errorf("the JSON omits the connection block of its provisioner: %w", ErrSavedPlanRequired)
+	}
+	for _, path := range slices.Sorted(slices.Values(slices.Concat(paths.expressions, paths.dynamicBlocks))) {
+		isInConnection := hasPathPrefix(path, "connection") || hasPathPrefix(path, "provisioner.connection") || hasPathPrefix("provisioner", path)
+		if isInConnection && !connectionCredential().MatchString(path) {
+			return fmt.Errorf("no plan shows %q, which can select the host of its provisioner; make it a constant in native syntax", path)
 		}
 	}
 	return nil

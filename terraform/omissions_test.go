@@ -93,7 +93,7 @@ func TestSavedPlanWithAnInvalidSourceIsBlocked(t *testing.T) {
 func TestProvisionerIsApprovableOnlyWithConstantArguments(t *testing.T) {
 	for command, expected := range map[string]string{`{"constant_value":"true"}`: "escalated", `{"references":["local.command"]}`: "blocked", `{}`: "blocked"} {
 		checkOutcome(t, addConfiguration(formatTaggedRule(`"description":"a"`), "",
-			`{"address":"aws_security_group_rule.a","provisioners":[{"expressions":{"command":`+command+`}}]}`), expected)
+			`{"address":"aws_security_group_rule.a","provisioners":[{"type":"local-exec","expressions":{"command":`+command+`}}]}`), expected)
 	}
 	deletion := formatPlan("aws_security_group_rule", `"actions":["delete"],"before":{`+formatIngress("10.0.0.0/8", 22, 22)+`}`)
 	checkSavedOutcome(t, deletion, "removed {\nfrom = aws_security_group_rule.a\nprovisioner \"local-exec\" {}\n}", "blocked")

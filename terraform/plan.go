@@ -28,7 +28,7 @@ type Plan struct {
 	// ReferenceTime starts each grant, and is the time until which a deletion needs a backup. ParsePlan sets it from the
 	// local clock, never from the plan, and OpenWorkspace to the time at which the workspace first read the plan.
 	ReferenceTime time.Time
-	// AllowsAnyAge makes OpenWorkspace accept an outdated ReferenceTime. Set it only to record a result, never to submit or gate.
+	// AllowsAnyAge makes OpenWorkspace accept an outdated ReferenceTime, and any environment. Set it only to record a result, never to submit or gate.
 	AllowsAnyAge bool
 	// Account, if set, names the account of the credentials in the environment, which a plan need not show.
 	Account string
@@ -57,7 +57,7 @@ type Plan struct {
 	origin planOrigin
 	// isProxied is set in the copy that an Application has.
 	isProxied bool
-	// postponedReads are the results of data sources during an Application.
+	// postponedReads are the results of data sources during an Application, and those of writes under the address of each other candidate.
 	postponedReads []stateResource
 }
 
@@ -103,6 +103,9 @@ type resourceChange struct {
 	write *Write
 	// plannedUnknowns keeps Change.AfterUnknown of the saved plan once write is set.
 	plannedUnknowns any
+	// candidates are the planned resources to which write can belong, if there are several. occurrence then numbers the writes with equal values.
+	candidates []*resourceChange
+	occurrence int
 	// isApplied is set if the provider has reported the success of write.
 	isApplied bool
 }
@@ -141,6 +144,7 @@ type resourceConfiguration struct {
 	ProviderKey  string     `json:"provider_config_key"`
 	Expressions  attributes `json:"expressions"`
 	Provisioners []struct {
+		Type        string     `json:"type"`
 		Expressions attributes `json:"expressions"`
 	} `json:"provisioners"`
 }

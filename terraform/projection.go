@@ -133,6 +133,6 @@ func (p projection) digestValue(name string, value any) string {
 		return unknownText
 	}
 	digest := p.plan.startDigest(p.plan.digestKey)
-	digest.Write(p.encodeJSON([]any{p.resource.Address, name, value}))
+	digest.Write(p.encodeJSON([]any{p.resource.formatAddress(), name, value}))
 	return fmt.Sprintf("(digest %.12x)", digest.Sum(nil))
 }

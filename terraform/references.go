@@ -40,6 +40,9 @@ var servicesByTypePrefix = func() map[string]string {
 // servicesByKind has the names of the shipped policies that are no ARNs.
 var servicesByKind = map[string]string{"bucket": "s3", "group": "iam", "role": "iam", "security-group": "ec2", "user": "iam"}
 
+// keywordAttributes name no object in a resource that has a mapping.
+var keywordAttributes = newNameSet("ip_protocol protocol region type")
+
 // resourceReferences holds what a changed resource can name another object by. It can be sensitive.
 type resourceReferences struct {
 	resource resourceIdentity
@@ -47,11 +50,13 @@ type resourceReferences struct {
 	actions []string
 	// names is the result of listAffectedNames.
 	names []string
-	// attributesByValue has the top-level attribute of each string.
+	// attributesByValue has the top-level attribute of each string. A name source has precedence.
 	attributesByValue map[string]string
 	// isObject is set if the resource has an ARN of its own, so that it is more than the configuration of another object.
 	isObject bool
 	isExempt bool
+	// unknownPath is empty unless the configuration sets a value that is never compared, because the plan lacks it and no proxy sees it.
+	unknownPath string
 }
 
 func listReferences(mappers ...*resourceMapper) (references []resourceReferences) {
@@ -61,12 +66,16 @@ func listReferences(mappers ...*resourceMapper) (references []resourceReferences
 		if r.isExempt = m.state == stateExempt; r.isExempt {
 			r.actions = []string{ActionUnmapped}
 		}
+		if len(m.unknownPaths) > 0 && !m.plan.isProxied {
+			r.unknownPath = m.unknownPaths[0]
+		}
 		for _, change := range m.changes {
 			r.actions = append(r.actions, change.GetAction())
 		}
 		for _, values := range []attributes{m.before, m.after} {
 			for _, name := range slices.Sorted(maps.Keys(values)) {
-				if r.resource.isNameSource(name) || slices.Contains(r.actions, ActionUnmapped) && !r.resource.isInert(name) {
+				isKeyword := keywordAttributes[name] && !slices.Contains(r.actions, ActionUnmapped)
+				if r.resource.isNameSource(name) || !r.resource.isInert(name) && !isKeyword {
 					r.addValue(name, values[name])
 				}
 			}
@@ -87,7 +96,9 @@ func (r *resourceReferences) addValue(attribute string, value any) {
 			r.addValue(attribute, element)
 		}
 	case string:
-		r.attributesByValue[value] = attribute
+		if !r.resource.isNameSource(r.attributesByValue[value]) {
+			r.attributesByValue[value] = attribute
+		}
 	}
 }
 
@@ -123,8 +134,15 @@ func (r *resourceReferences) findRestrictedReference(record *pb.RestrictionRecor
 	if len(actions) > 0 && !slices.ContainsFunc(actions, hasAction) && (r.isObject || !hasAction(ActionUnmapped)) {
 		return ""
 	}
+	if r.unknownPath != "" {
+		return "its attribute " + r.unknownPath + " can name, because it is unknown; use 'declog apply', which checks the final value"
+	}
 	service, identifier := splitPattern(pattern)
+	comparesOnlyNames := len(actions) > 0 && r.isObject && !slices.Contains(actions, ActionUnmapped)
 	for _, value := range slices.Sorted(maps.Keys(r.attributesByValue)) {
+		if comparesOnlyNames && !r.resource.isNameSource(r.attributesByValue[value]) { // The deletion of a store does not delete its key.
+			continue
+		}
 		if value != "" && genesis.MatchResource(pattern, value) ||
 			r.mayBelongTo(service) && (containsIdentifier(identifier, value) || isQualifiedName(pattern, identifier, value)) {
 			return "its attribute " + r.attributesByValue[value] + " can name"

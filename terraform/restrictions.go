@@ -1,6 +1,7 @@
 package terraform
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,14 +28,13 @@ func (m *resourceMapper) listRestrictions() (restrictions []string) {
 	return restrictions
 }
 
-// checkOwnerRestriction sets m.err if a tag of listOwnerTags asserts the restriction of the domain of action, such as a change freeze.
-func (m *resourceMapper) checkOwnerRestriction(action string) {
-	domain := domainsByAction[action]
-	for _, element := range m.ownerTags {
-		tags, _ := element.(attributes)
+// checkOwnerTags sets m.err if one of the owner's tags asserts the restriction of findOwnerDomain, such as a change freeze.
+func (m *resourceMapper) checkOwnerTags(tagSets []attributes) {
+	domain := m.findOwnerDomain()
+	for _, tags := range tagSets {
 		for key, value := range tags {
 			if restriction := simulated.FindRestriction(domain, m.encodeJSON(attributes{key: value})); restriction != "" {
-				m.checkOwnerTag(action, restriction, key, tags)
+				m.checkOwnerTag(domain, restriction, key, tags)
 			}
 		}
 	}
@@ -55,7 +55,7 @@ const descriptiveWords = `(exempt(ion)?|calendar|contact|docs?|runbook)`
 var referralClause = compileLazily(`(?is)(\s-|[,;(]|\.\s)\s*(contact|runbook)\b.*`)
 
 // checkOwnerTag handles the tag key, which mentions restriction. Judges cannot see it, so operators decide if it is ambiguous.
-func (m *resourceMapper) checkOwnerTag(action, restriction, key string, tags attributes) {
+func (m *resourceMapper) checkOwnerTag(domain, restriction, key string, tags attributes) {
 	name, value := key[strings.LastIndexAny(key, ":/")+1:], fmt.Sprint(tags[key])
 	formatWords := func(text string) string {
 		return strings.NewReplacer(restriction, "@", strings.ReplaceAll(restriction, " ", ""), "@").Replace(splitWords(name) + " = " + splitWords(text))
@@ -63,7 +63,7 @@ func (m *resourceMapper) checkOwnerTag(action, restriction, key string, tags att
 	words := formatWords(value)
 	isNegated := false // A tag such as Enabled = "false" may describe the restriction or the resource.
 	for otherKey, otherValue := range tags {
-		if simulated.FindRestriction(domainsByAction[action], m.encodeJSON(attributes{key: tags[key], otherKey: otherValue})) == "" {
+		if simulated.FindRestriction(domain, m.encodeJSON(attributes{key: tags[key], otherKey: otherValue})) == "" {
 			if strings.EqualFold(fmt.Sprint(otherValue), "lifted") && !statusKey().MatchString(words) {
 				return
 			}
@@ -73,15 +73,9 @@ func (m *resourceMapper) checkOwnerTag(action, restriction, key string, tags att
 	isDescriptive := descriptiveMention().MatchString(words) || descriptiveLink().MatchString(words) && len(strings.Fields(value)) == 1
 	switch {
 	case !isNegated && explicitRestriction().MatchString(formatWords(referralClause().ReplaceAllString(value, ""))):
-		m.setRestrictionError(action, restriction)
+		m.err = cmp.Or(m.err, fmt.Errorf("the shipped policy refuses its change: a tag or the description of its security group, principal or provider asserts %q", restriction))
 	case !isDescriptive || strings.Count(words, "@") > 1:
 		m.addGap("a tag of its security group, principal or provider may assert %q", restriction)
-	}
-}
-
-func (m *resourceMapper) setRestrictionError(action, restriction string) {
-	if m.err == nil {
-		m.err = fmt.Errorf("the shipped policy refuses its change %s: a tag of its security group, principal or provider asserts %q", action, restriction)
 	}
 }
 
@@ -109,46 +103,6 @@ func (m *resourceMapper) collectFreezeTags(values any) map[string]bool {
 				tags[string(tag)] = true
 			}
 		}
-	}
-	return tags
-}
-
-// ownerReference says which attribute of a resource has the ID or name of the resource that it changes.
-type ownerReference struct{ attribute, ownerType, ownerAttribute string }
-
-func findOwnerReference(resourceType string) ownerReference {
-	if ownerType, isPolicy := strings.CutSuffix(resourceType, "_policy"); isPolicy {
-		return ownerReference{strings.TrimPrefix(ownerType, "aws_iam_"), ownerType, "name"}
-	}
-	return ownerReference{"security_group_id", "aws_security_group", "id"}
-}
-
-// listOwnerTags returns the old and new tags of a rule's security group or of an inline policy's principal, whose restrictions apply to the resource.
-// For a rule type without tags, it adds the provider's constant ones.
-func (m *resourceMapper) listOwnerTags() (tags []any) {
-	if m.mapping.readEffects == nil {
-		return nil
-	}
-	reference := findOwnerReference(m.resource.Type)
-	addTags := func(owner resourceIdentity, values any) {
-		name, _ := findValue(values, reference.ownerAttribute).(string)
-		isNamed := findValue(m.resource.Change.Before, reference.attribute) == name || findValue(m.resource.Change.After, reference.attribute) == name
-		if !isNamed || strings.Replace(owner.Type, "_default_", "_", 1) != reference.ownerType {
-			return
-		}
-		if other := m.plan.resources[owner.Address]; other == nil || m.mayShareAccount(other) {
-			tags = append(tags, findValue(values, "tags"), findValue(values, "tags_all"))
-		}
-	}
-	for _, resource := range m.plan.document.ResourceChanges {
-		addTags(resource.resourceIdentity, resource.Change.Before)
-		addTags(resource.resourceIdentity, resource.Change.After)
-	}
-	for _, resource := range m.plan.document.PriorState.Values.RootModule.listResources() {
-		addTags(resource.resourceIdentity, resource.Values)
-	}
-	if m.resource.Type == "aws_security_group_rule" && m.after["tags_all"] == nil && len(m.providers) == 1 {
-		tags = append(tags, m.plan.findConstantTags(m.providers[0]))
 	}
 	return tags
 }

@@ -43,6 +43,9 @@ type SavedPlan struct {
 	Path string
 	// Command is the program and its arguments before `show`. If it is empty, terraform and tofu are tried.
 	Command []string
+	// VerifiesProviders must be set for a plan that is applied through a proxy. `show` starts the providers, so they are verified first.
+	VerifiesProviders bool
+	TrustedProviders  []string
 }
 
 // IsSavedPlan reports whether the file at path is an archive, as an unencrypted saved plan is. It does not read from a pipe.
@@ -79,10 +82,17 @@ func (s SavedPlan) readPlan(ctx context.Context, checkDocument func(*Plan) error
 	if err != nil {
 		return nil, fmt.Errorf("read saved plan: %w", err)
 	}
+	var providers []InstalledProvider
+	if s.VerifiesProviders {
+		if providers, err = s.verifyProviders(content); err != nil {
+			return nil, err
+		}
+	}
 	plan, err := s.readDocument(ctx)
 	if err != nil {
 		return nil, err
 	}
+	plan.origin.providers = providers
 	if err := checkDocument(plan); err != nil {
 		return nil, err
 	}
@@ -153,7 +163,7 @@ func (p *Plan) bindSavedPlan(content []byte) error {
 	for _, file := range archive.File {
 		isSource := strings.HasPrefix(file.Name, sourceDirectory)
 		switch {
-		case !isSource && file.Name != planMember && file.Name != stateMember && file.Name != lockMember:
+		case !isSource && file.Name != planMember && file.Name != stateMember:
 			continue
 		case isSource && file.UncompressedSize64 > remainingBytes:
 			return fmt.Errorf("the configuration exceeds the limit of %d bytes", maxSourceBytes)
@@ -167,8 +177,6 @@ func (p *Plan) bindSavedPlan(content []byte) error {
 		case isSource:
 			p.sources, remainingBytes = append(p.sources, string(text)), remainingBytes-file.UncompressedSize64
 			p.declarations.parseFile(file.Name, text)
-		case file.Name == lockMember:
-			p.origin.lockFile = text
 		case file.Name == planMember:
 			p.readChangeProviders(text)
 		default:

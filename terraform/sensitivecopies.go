@@ -244,7 +244,7 @@ func (p *Plan) hasListedConstant(address string, sensitive sensitiveValue) bool 
 }
 
 func (m *resourceMapper) checkInstanceKeys() error {
-	return m.checkCopies("an instance key", strings.Join(instanceKey().FindAllString(fmt.Sprint(m.resource.Address, m.gaps), -1), " "))
+	return m.checkCopies("an instance key", strings.Join(instanceKey().FindAllString(fmt.Sprint(m.resource.listAddresses(), m.gaps), -1), " "))
 }
 
 // hideCopies replaces each attribute of the projections that contains a sensitive value with its digest.

@@ -1,6 +1,7 @@
 package terraform
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -95,7 +96,7 @@ func OpenWorkspace(directory string, plan *Plan) (*Workspace, error) {
 	}
 	reference, err := readReferenceTime(directory)
 	if err == nil && !plan.AllowsAnyAge {
-		err = reference.checkAge(plan)
+		err = cmp.Or(reference.checkAge(plan), plan.checkIgnoredTagVariables())
 	}
 	if err != nil {
 		return nil, err

@@ -18,6 +18,11 @@ type Write struct {
 	Prior, Planned, Config map[string]any
 	// ReadObject returns the current values of the object of this type with id, or of Prior if id is empty. They are nil if it does not exist.
 	ReadObject func(id string) (map[string]any, error)
+	// ReadOtherObject is ReadObject for another type. state has the attributes that identify the object.
+	ReadOtherObject func(resourceType string, state map[string]any) (map[string]any, error)
+
+	// owner has the values that readOwner read last.
+	owner attributes
 }
 
 // GetUnknownValue returns the placeholder for Write.Planned.
@@ -40,6 +45,14 @@ func (w *Write) getOperation() string {
 		return "delete"
 	}
 	return "update"
+}
+
+// readCurrentObjects reads the written object and its owner. Its error is also that of checkCurrentObject.
+func (w *Write) readCurrentObjects() error {
+	if err := w.checkCurrentObject(); err != nil {
+		return err
+	}
+	return w.readOwner()
 }
 
 // checkCurrentObject returns an error if the cloud differs from what the plan assumes about the written object.

@@ -67,6 +67,14 @@ func (m *mockAWS) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			id, get("GroupId"), cidr, get("IpPermissions.1.FromPort"))
 		m.writes = append(m.writes, fmt.Sprintln(action, get("GroupId"), cidr))
 		fmt.Fprint(writer, m.objects[id])
+	case "DescribeSecurityGroups":
+		fmt.Fprintf(writer, "<Response><securityGroupInfo><item><groupId>%s</groupId><tagSet><item><key>change-freeze</key><value>%t</value></item></tagSet></item></securityGroupInfo></Response>",
+			get("GroupId.1"), m.objects[get("GroupId.1")] == "frozen")
+	case "GetRole":
+		writeResult("<Role><RoleName>%s</RoleName><Arn>arn:aws:iam::%s:role/%[1]s</Arn><CreateDate>2026-01-01T00:00:00Z</CreateDate>"+
+			"<AssumeRolePolicyDocument>{}</AssumeRolePolicyDocument><Description>%[3]s</Description></Role>", get("RoleName"), account, m.objects["role/"+get("RoleName")])
+	case "ListRolePolicies", "ListAttachedRolePolicies":
+		writeResult("")
 	case "DescribeSecurityGroupRules":
 		fmt.Fprint(writer, m.objects[get("SecurityGroupRuleId.1")])
 	default:

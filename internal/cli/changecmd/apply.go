@@ -49,7 +49,7 @@ Exit codes: 0 applied, 3 refused, 4 escalated, 5 no decision in time, 1 error, 2
 	flags.BoolVar(&a.applier.Options.AcceptResolution, "accept-resolution", false, "also apply an escalation that operators or reviewers approved")
 	flags.BoolVar(&a.applier.Options.AllowSimulation, "allow-simulation", false, "accept a log with simulated judges, such as that of 'declog dev'")
 	flags.DurationVar(&a.applier.ResolutionTimeout, "resolution-timeout", 0, "how long a write whose final values escalate waits for operators, while Terraform holds the state lock")
-	flags.StringArrayVar(&a.applier.TrustedProviders, "trust-provider", nil, "also run the provider with this `ADDRESS`, such as hashicorp/google; repeatable")
+	flags.StringArrayVar(&a.plan.savedPlan.TrustedProviders, "trust-provider", nil, "also run the provider with this `ADDRESS`, such as hashicorp/google; repeatable")
 	command.MarkFlagsMutuallyExclusive("evidence-command", "simulate-evidence")
 	return command
 }
@@ -64,7 +64,7 @@ func (a *applyCommand) runApply(command *cobra.Command, arguments []string) erro
 	case arguments[0] == "":
 		return console.NewUsageError("the name of the saved plan is empty")
 	}
-	a.plan.path = arguments[0]
+	a.plan.path, a.plan.savedPlan.VerifiesProviders = arguments[0], true
 	if err := a.plan.loadPlan(ctx); err != nil {
 		return err
 	}

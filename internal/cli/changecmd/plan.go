@@ -59,7 +59,9 @@ func (f *planFlags) readPlan(ctx context.Context) (*terraform.Plan, error) {
 	case f.savedPlan.Path != "":
 		return f.savedPlan.ReadMatchingPlan(ctx, f.path)
 	case terraform.IsSavedPlan(f.path):
-		return terraform.SavedPlan{Path: f.path, Command: f.savedPlan.Command}.ReadPlan(ctx)
+		savedPlan := f.savedPlan
+		savedPlan.Path = f.path
+		return savedPlan.ReadPlan(ctx)
 	}
 	return terraform.ReadPlanFile(f.path)
 }

@@ -652,7 +652,7 @@ var mutants = []mutant{
 	},
 	{
 		"a write needs the decided account",
-		[]patch{{"terraform/application.go", ` || r.account != "" && r.account != write.Account`, ""}},
+		[]patch{{"terraform/candidates.go", ` || r.account != "" && r.account != write.Account`, ""}},
 		"./terraform", "TestDecisionCoversOneWriteWithItsValuesAndAccount", "error of BeginWrite is <nil>",
 	},
 	{

@@ -28,7 +28,6 @@ type Applier struct {
 	Options verify.GateOptions
 	// Timeout bounds each exchange with the cluster. ResolutionTimeout bounds the wait for operators during the application.
 	Timeout, ResolutionTimeout time.Duration
-	TrustedProviders           []string
 	// CollectEvidence fills the evidence directories of the workspace's changes. It is called concurrently.
 	CollectEvidence func(context.Context, *terraform.Workspace) error
 	// ReportResults gets one result for each change, and is not called concurrently. An error blocks the changes.
@@ -47,7 +46,7 @@ type Applier struct {
 // ApplyPlan claims the changes that the plan shows, runs Terraform, and decides the other resources on their final values.
 func (a *Applier) ApplyPlan(ctx context.Context, plan *terraform.Plan, application *terraform.Application) error {
 	a.application, a.pendingIndexes = application, map[string][]uint64{}
-	providers, err := plan.ListInstalledProviders(a.TrustedProviders)
+	providers, err := plan.ListInstalledProviders()
 	if err != nil {
 		return err
 	}
@@ -113,6 +112,10 @@ func (a *Applier) gateWrite(ctx context.Context, write *terraform.Write, forward
 		if indexes, err = a.authorizeStep(ctx, step); err == nil {
 			err = step.CheckCurrentObject()
 		}
+	} else if step.Aliases != nil {
+		checkContext, cancel := context.WithTimeout(ctx, a.Timeout)
+		defer cancel()
+		err = CheckRestrictions(checkContext, a.Cluster, step.Aliases)
 	}
 	var newState map[string]any
 	var isApplied bool

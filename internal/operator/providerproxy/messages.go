@@ -2,7 +2,9 @@ package providerproxy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,6 +20,8 @@ const (
 	// Requests. inputField is prior_state in ApplyResourceChange, current_state in ReadResource and config in ReadDataSource.
 	typeNameField, inputField                                                 protowire.Number = 1, 2
 	plannedStateField, configField, plannedPrivateField, plannedIdentityField protowire.Number = 3, 4, 5, 7
+	// UpgradeResourceState and its RawState.
+	rawStateField, jsonField protowire.Number = 3, 1
 	// Responses.
 	stateField, readDiagnosticsField                      protowire.Number = 1, 2
 	privateField, applyDiagnosticsField, newIdentityField protowire.Number = 2, 3, 5
@@ -48,6 +52,9 @@ func (p *process) decodeWrite(ctx context.Context, request []byte) (write *terra
 		}
 		return p.readState(ctx, "ReadResource", write.Type, state)
 	}
+	write.ReadOtherObject = func(resourceType string, state map[string]any) (map[string]any, error) {
+		return p.readPartialState(ctx, resourceType, state)
+	}
 	if terraform.IsAWSProvider(p.address) {
 		write.Account, err = p.readAccount(ctx)
 	}
@@ -69,6 +76,20 @@ func (p *process) readAccount(ctx context.Context) (string, error) {
 		return "", errors.New("the provider's aws_caller_identity has no account_id")
 	}
 	return p.account, nil
+}
+
+// readPartialState reads the object that some attributes identify. UpgradeResourceState adds the other attributes of the provider's schema.
+func (p *process) readPartialState(ctx context.Context, resourceType string, values map[string]any) (map[string]any, error) {
+	text, err := json.Marshal(values)
+	if err != nil {
+		return nil, err
+	}
+	request := slices.Concat(rawproto.EncodeField(typeNameField, []byte(resourceType)), rawproto.EncodeField(rawStateField, rawproto.EncodeField(jsonField, text)))
+	response, err := p.callMethod(ctx, "UpgradeResourceState", request)
+	if err = cmp.Or(err, findError(response, readDiagnosticsField)); err != nil {
+		return nil, err
+	}
+	return p.readState(ctx, "ReadResource", resourceType, rawproto.GetField(response, stateField))
 }
 
 // readState calls ReadResource or ReadDataSource. input is a DynamicValue.

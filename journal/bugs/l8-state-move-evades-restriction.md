@@ -1,0 +1,13 @@
+# L8: `state mv` evaded the restriction of an address
+
+Known since release 0.4; a model that tested the Terraform connector reproduced it.
+
+**Symptom.** Operators restricted the address of a log group. After `tofu state mv`, its deletion passed.
+
+**Cause.** An address does not identify an object. The plan after a move equals that of an object that always had the new address, so no gate can tell them apart.
+
+**Fix.** A restriction of one exact address can no longer be drafted, and the error asks for the object's ARN or name. The ledger's rules are unchanged, so restrictions in force still apply. A prefix such as `terraform/module.payments*` remains, because it freezes a part of the configuration and not an object. An object can leave that too.
+
+**Test.** `exemptions.txtar`.
+
+**Cost.** Operators should replace their restrictions of single addresses.

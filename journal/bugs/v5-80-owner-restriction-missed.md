@@ -1,0 +1,15 @@
+# V5-80: a freeze or lock that a data source shows was missed
+
+Found by a model that tested the Terraform connector; a review added `aws_ec2_tag`.
+
+**Symptom.** `apply` added a rule to a frozen group whose data source was postponed. A grant to a locked principal passed if `data.aws_iam_user` read it, if the policy spelled the role in another case, or if the description asserted the lock.
+
+**Cause.** The check looked for one attribute of one type, in the values of the plan, and found no restriction if it found no owner. It also ran only for mapped changes, so an ICMP rule in a frozen group escalated without a word about the freeze.
+
+**Fix.** `terraform/owners.go` finds a group by its ID in any resource, and a principal by any spelling of its name. It reads descriptions too, and runs once for each rule or policy. A postponed read that can describe the owner escalates the resource.
+
+`apply` does not depend on the plan: it reads the owner from the provider before each write, and again after a decision. An error blocks the write. A read needs every attribute of the provider's schema, so the proxy lets `UpgradeResourceState` complete a state that has only the ID.
+
+**Test.** `TestRestrictionOfAnOwnerIsFoundInAnyResource`, `TestWriteIsCheckedAgainstItsOwnerInTheCloud`, and `owners.txtar` with the real provider.
+
+**Cost.** One or two more reads for each rule or grant, which the credentials must permit. `gate` still cannot see an owner outside the plan.

@@ -1,0 +1,92 @@
+package terraform_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/terraform"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+func formatDeferredRules(names ...string) (source string, resources []string) {
+	for _, name := range names {
+		block, _, _ := strings.Cut(name, "[")
+		source += fmt.Sprintf("resource %q %q { security_group_id = local.%[2]s }\n", ruleType, block)
+		resources = append(resources, formatResource(ruleType+"."+name, "create", "", formatIngress("10.0.0.0/8", 22, 22), unknownGroup))
+	}
+	return source, resources
+}
+
+func newRuleWrite(groupID string) *terraform.Write {
+	return newWrite(ruleType, "", strings.Replace(formatIngress("10.0.0.0/8", 22, 22), "sg-1", groupID, 1))
+}
+
+// L16.
+func TestEveryOrderOfAmbiguousWritesGivesTheSameChanges(t *testing.T) {
+	source, resources := formatDeferredRules("office", "payments[0]", "payments[1]")
+	plan, directory := readSavedPlan(t, formatResources(append(resources, formatResource(ruleType+".web", "create", "", formatIngress("10.0.0.0/8", 80, 80)))...), source), t.TempDir()
+	var expected []string
+	for _, order := range []string{"123", "132", "213", "231", "312", "321", "112", "121", "211"} {
+		application := require.Value(terraform.CreateApplication(directory, plan))
+		var contents []string
+		for _, digit := range order {
+			write := newRuleWrite("sg-" + string(digit))
+			step := require.Value(application.BeginWrite(write))
+			change := step.Workspace.Changes[0]
+			for name, isCovered := range map[string]bool{"office": true, "payments[1]": true, "pay*": true, "web": false} {
+				pattern := "terraform/" + ruleType + "." + name
+				if err := step.Workspace.CheckRestrictions(newRestrictedState(pattern)); (err != nil) != isCovered || isRestricted(change, pattern) != isCovered {
+					t.Fatalf("change affects %s with error %v under %s, expected covered = %t", getDescription(change, "affects"), err, pattern, isCovered)
+				}
+			}
+			if address := getDescription(change, "address"); address != ruleType+".(one of 3)" {
+				t.Fatalf("address is %s", address)
+			}
+			contents = append(contents, change.GetContent())
+			step.Finish(write.Planned, true)
+		}
+		if slices.Sort(contents); order == "123" || order == "112" {
+			expected = contents
+		}
+		if len(slices.Compact(slices.Clone(contents))) != len(order) || !slices.Equal(contents, expected) {
+			t.Errorf("order %s gives the changes\n%q\nexpected the distinct changes\n%q", order, contents, expected)
+		}
+	}
+}
+
+func TestWriteIsBlockedIfAnyCandidateDerivesFromASecret(t *testing.T) {
+	for _, names := range [][]string{{"cut", "plain"}, {"plain", "cut"}} {
+		source, resources := formatDeferredRules(names...)
+		for expression, isBlocked := range map[string]bool{"substr(sensitive(local.a), 0, 4)": true, "substr(local.a, 0, 4)": false} {
+			_, err := createApplication(t, source+"locals { cut = "+expression+" }", resources...).BeginWrite(newRuleWrite("sg-1"))
+			if isBlocked {
+				require.ErrorIs(t, err, terraform.ErrSensitiveValue)
+			} else {
+				require.NoError(t, err)
+			}
+		}
+	}
+}
+
+func TestDecisionOnAKnownResourceDoesNotHideARestrictedCandidate(t *testing.T) {
+	source, resources := formatDeferredRules("frozen")
+	application := createApplication(t, source, append(resources, formatResource(ruleType+".known", "create", "", formatIngress("10.0.0.0/8", 22, 22)))...)
+	step := require.Value(application.BeginWrite(newRuleWrite("sg-1")))
+	require.ErrorIs(t, step.Aliases.CheckRestrictions(newRestrictedState("terraform/"+ruleType+".frozen*", "firewall.add_rule")), verify.ErrRestricted)
+	require.NoError(t, step.Aliases.CheckRestrictions(newRestrictedState("terraform/"+ruleType+".other*")))
+}
+
+func TestManyCandidatesAffectTheirCommonPrefix(t *testing.T) {
+	var names []string
+	for index := range 200 {
+		names = append(names, fmt.Sprintf("a[%d]", index))
+	}
+	source, resources := formatDeferredRules(names...)
+	change := applyWrite(createApplication(t, source, resources...), newRuleWrite("sg-1"))[0]
+	if !isRestricted(change, "terraform/"+ruleType+".a[199]") || isRestricted(change, "terraform/"+ruleType+".b") {
+		t.Errorf("change affects %s, expected all instances of one block", getDescription(change, "affects"))
+	}
+}

@@ -1,0 +1,87 @@
+package terraform_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/terraform"
+)
+
+func formatPrincipalPolicy(kind, name string) string {
+	return strings.NewReplacer(`"name"`, `"name_prefix"`, `"role":"ci"`, fmt.Sprintf("%q:%q", kind, name)).Replace(formatNamedPolicy(formatExpiringGrant()))
+}
+
+// V5-80: postponing the read that shows a restriction never turns a block into a commit.
+func TestRestrictionOfAnOwnerIsFoundInAnyResource(t *testing.T) {
+	rule := formatResource(ruleType+".a", "create", "", formatIngress("10.1.0.0/24", 8443, 8443))
+	formatGrant := func(kind, name string) string {
+		return formatResource("aws_iam_"+kind+"_policy.a", "create", "", formatPrincipalPolicy(kind, name))
+	}
+	for _, test := range []struct{ resource, ownerType, identity, assertion string }{
+		{rule, "aws_security_group", `"id":"sg-1"`, `"tags":{"change-freeze":"true"}`},
+		{rule, "aws_security_group", `"id":"sg-1"`, `"description":"Change freeze"`},
+		{strings.Replace(rule, "tcp", "icmp", 1), "aws_security_group", `"id":"sg-1"`, `"tags":{"change-freeze":"true"}`},
+		{rule, "aws_security_groups", `"ids":["sg-0","sg-1"]`, `"tags":{"change-freeze":"true"}`},
+		{rule, "aws_ec2_tag", `"resource_id":"sg-1"`, `"key":"change-freeze","value":"true"`},
+		{formatGrant("user", "bob"), "aws_iam_user", `"user_name":"bob"`, `"tags":{"account-locked":"true"}`},
+		{formatGrant("role", "Deploy"), "aws_iam_role", `"name":"deploy"`, `"tags":{"account-locked":"true"}`},
+		{formatGrant("role", "batch"), "aws_iam_role", `"name":"batch"`, `"description":"Account locked"`},
+	} {
+		formatPlan := func(values string) string {
+			return addMembers(formatResources(test.resource),
+				fmt.Sprintf(`"prior_state":{"values":{"root_module":{"resources":[{"address":"data.%s.a","mode":"data","type":%[1]q,"values":{%s}}]}}}`, test.ownerType, values))
+		}
+		unrestricted := predictOutcome(formatResources(test.resource))
+		checkOutcome(t, formatPlan(test.identity+","+test.assertion), "blocked")
+		checkOutcome(t, formatPlan(test.identity), unrestricted)
+		checkOutcome(t, formatPlan(`"id":"other","name":"other",`+test.assertion), unrestricted)
+		if name, _, _ := strings.Cut(test.identity, ":"); test.ownerType != "aws_ec2_tag" {
+			for _, members := range [][]string{{test.identity}, {`"region":"r"`, `"after_unknown":{` + name + `:true}`}} {
+				read := addMembers(formatResource(test.ownerType+".a", "read", "", members[0], members[1:]...), `"mode":"data"`)
+				checkOutcome(t, formatResources(test.resource, read), "escalated")
+			}
+		}
+	}
+}
+
+// V5-80.
+func TestWriteIsCheckedAgainstItsOwnerInTheCloud(t *testing.T) {
+	rule := formatIngress("10.1.0.0/24", 8443, 8443)
+	for _, test := range []struct{ resourceType, values, unknown, ownerType, ownerID, restriction string }{
+		{ruleType, rule, "", "aws_security_group", "sg-1", "change freeze"},
+		{ruleType, rule, unknownGroup, "aws_security_group", "sg-1", "change freeze"},
+		{"aws_iam_role_policy", formatPrincipalPolicy("role", "ci"), "", "aws_iam_role", "ci", "account locked"},
+	} {
+		beginWrite := func(tags *object, readErr error) (*terraform.Step, error) {
+			write := newWrite(test.resourceType, "", test.values)
+			write.ReadOtherObject = func(resourceType string, state object) (object, error) {
+				if resourceType != test.ownerType || state["id"] != test.ownerID {
+					t.Errorf("read %s %v, expected %s %s", resourceType, state, test.ownerType, test.ownerID)
+				}
+				return object{"tags": *tags}, readErr
+			}
+			return createApplication(t, deferredRule, formatResource(test.resourceType+".a", "create", "", test.values, strings.Fields(test.unknown)...)).BeginWrite(write)
+		}
+		tags, errDenied := object{"Team": "network"}, errors.New("access denied")
+		_, err := beginWrite(&tags, errDenied)
+		require.ErrorIs(t, err, errDenied)
+		step := require.Value(beginWrite(&tags, nil))
+		require.NoError(t, step.CheckCurrentObject())
+		for _, tags = range []object{{test.restriction: "true"}, {"Note": "Ask before the " + test.restriction}} {
+			if err := step.CheckCurrentObject(); !strings.Contains(fmt.Sprint(err), test.restriction) {
+				t.Errorf("%+v: error after the owner gained %v is %v", test, tags, err)
+			}
+			step, err := beginWrite(&tags, nil)
+			if test.unknown != "" && tags["Note"] != nil {
+				if err != nil || !hasEscalation(step.Workspace.Changes) || step.CheckCurrentObject() != nil {
+					t.Errorf("error is %v, expected an escalation that operators can approve", err)
+				}
+			} else if !strings.Contains(fmt.Sprint(err), test.restriction) {
+				t.Errorf("%+v: error with the tags %v is %v", test, tags, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package terraform_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/terraform"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+func checkRestricted(t *testing.T, plan *terraform.Plan, pattern, action string, isExpected bool) {
+	t.Helper()
+	workspace := require.Value(terraform.CreateWorkspace(t.TempDir(), plan))
+	if err := workspace.CheckRestrictions(newRestrictedState(pattern, strings.Fields(action)...)); errors.Is(err, verify.ErrRestricted) != isExpected {
+		t.Errorf("restriction %s %s gives error %v for %q, expected restricted = %t", pattern, action, err, summarizeChanges(workspace.Changes), isExpected)
+	}
+}
+
+// V5-77.
+func TestRestrictionOfAReplicaCoversItsDestruction(t *testing.T) {
+	for _, test := range []struct{ resourceType, arn, block, replicaRegion string }{
+		{"aws_dynamodb_table", "arn:aws:dynamodb:%s:1:table/orders", `"replica":[{"region_name":"us-east-1"}]`, "us-east-1"},
+		{"aws_secretsmanager_secret", "arn:aws:secretsmanager:%s:1:secret:db-AbC123", `"replica":[{"region":"us-east-1"}]`, "us-east-1"},
+		{"aws_sqs_queue", "arn:aws:sqs:%s:1:jobs", `"future_mirror":[{"site":"a"}]`, ""},
+	} {
+		store := fmt.Sprintf(`"arn":"`+test.arn+`"`, "r")
+		replicated, address := store+","+test.block, test.resourceType+".a"
+		checkOutcome(t, formatResources(formatResource(address, "delete", store+`,"server_side_encryption":[{"enabled":true}]`, "")), "committed")
+		checkOutcome(t, formatResources(formatResource(address, "delete", replicated, "")), "escalated")
+		for resource, destroysReplica := range map[string]bool{
+			formatResource(address, "delete", replicated, ""): true, formatResource(address, "update", replicated, store): true,
+			formatResource(address, "update", replicated, replicated+`,"tags":{"a":"b"}`): false,
+		} {
+			change := mapLastChange(formatResources(resource))
+			for region, isExpected := range map[string]bool{"us-east-1": destroysReplica, "us-west-2": destroysReplica && test.replicaRegion == ""} {
+				if isRestricted(change, fmt.Sprintf(test.arn, region), "data.delete") != isExpected {
+					t.Errorf("%s affects %s, expected restricted = %t in %s", resource, getDescription(change, "affects"), isExpected, region)
+				}
+			}
+		}
+	}
+}
+
+// V5-78.
+func TestRestrictionOfAKindCoversItsNewObjects(t *testing.T) {
+	group := formatResource("aws_security_group.a", "create", "", `"vpc_id":"vpc-1","ingress":[{`+formatIngress("10.0.0.0/8", 22, 22)+`}]`, `"after_unknown":{"id":true,"arn":true}`)
+	bucket := formatResource("aws_s3_bucket.a", "create", "", `"bucket_prefix":"logs-"`, `"after_unknown":{"bucket":true,"arn":true}`)
+	role := formatResource("aws_iam_role.a", "create", "", `"name_prefix":"ci-"`, `"after_unknown":{"name":true,"arn":true}`)
+	for _, test := range []struct {
+		resource, pattern string
+		isCovered         bool
+	}{
+		{group, "security-group/*", true}, {group, "arn:aws:ec2:*", true}, {group, "security-group/sg-1", false}, {group, "arn:aws:ec2:r:" + otherAccount + ":security-group/sg-1", false},
+		{bucket, "bucket/*", true}, {bucket, "arn:aws:s3:::logs-*", true}, {bucket, "bucket/invoices*", false}, {role, "role/*", true}, {role, "role/deploy", false},
+	} {
+		if change := mapLastChange(formatResources(test.resource)); isRestricted(change, test.pattern) != test.isCovered {
+			t.Errorf("change affects %s, expected covered = %t by %s", getDescription(change, "affects"), test.isCovered, test.pattern)
+		}
+	}
+}
+
+func TestAllValuesOfAMappedChangeAreComparedWithRestrictions(t *testing.T) {
+	const vpc, key = "arn:aws:ec2:r:1:vpc/vpc-1", "arn:aws:kms:r:1:key/k"
+	group := formatResources(formatResource("aws_security_group.a", "create", "", `"vpc_id":"vpc-1","ingress":[{`+formatIngress("10.0.0.0/8", 22, 22)+`}]`))
+	checkRestricted(t, parsePlan(group), vpc, "", true)
+	checkRestricted(t, parsePlan(group), vpc+"0", "", false)
+	checkRestricted(t, parsePlan(formatResources(formatResource(ruleType+".a", "create", "", formatIngress("10.0.0.0/8", 22, 22)))), "kubernetes-object/ingress/*", "", false)
+	deletion := formatResources(formatResource("aws_ebs_volume.a", "delete", `"arn":"arn:aws:ec2:r:1:volume/a","kms_key_id":"`+key+`"`, ""))
+	checkRestricted(t, parsePlan(deletion), key, "data.delete", false)
+}
+
+// V5-78: making a value unknown, or adding an exemption, never turns a block into a pass.
+func TestUnknownValueOrExemptionEvadesNoRestriction(t *testing.T) {
+	for _, test := range []struct{ resourceType, attribute, value, pattern string }{
+		{"aws_subnet", "vpc_id", "vpc-1", "arn:aws:ec2:r:1:vpc/vpc-1"},
+		{"aws_s3_bucket", "bucket", "logs", "bucket/logs"},
+		{"aws_s3_bucket", "bucket_prefix", "logs-", "bucket/logs-*"},
+		{"aws_cloudwatch_log_stream", "log_group_name", "audit", "arn:aws:logs:r:" + otherAccount + ":log-group:audit"},
+		{"aws_sqs_queue", "kms_master_key_id", "arn:aws:kms:r:1:key/k", "arn:aws:kms:r:1:key/k"},
+		{"aws_db_subnet_group", "future_parent", "db-1", "arn:aws:rds:r:1:db:db-1"},
+	} {
+		values, source := fmt.Sprintf(`"region":"r",%q:%q`, test.attribute, test.value), fmt.Sprintf(`resource %q "a" { %s = local.value }`, test.resourceType, test.attribute)
+		for variant := range 4 {
+			isUnknown, isExempt := variant&1 != 0, variant&2 != 0
+			resource := formatResource(test.resourceType+".a", "create", "", values)
+			if isUnknown {
+				resource = formatResource(test.resourceType+".a", "create", "", `"region":"r"`, fmt.Sprintf(`"after_unknown":{%q:true}`, test.attribute))
+			}
+			plan := readSavedPlan(t, formatResources(resource), source)
+			if isExempt {
+				plan.Exemptions = exemptEverything
+			}
+			if workspace, err := terraform.CreateWorkspace(t.TempDir(), plan); !errors.Is(err, terraform.ErrUnknownValue) && workspace.CheckRestrictions(newRestrictedState(test.pattern)) == nil {
+				t.Errorf("%+v passes the gate with unknown = %t and exempt = %t", test, isUnknown, isExempt)
+			}
+			application := require.Value(terraform.CreateApplication(t.TempDir(), plan))
+			step := require.Value(application.BeginWrite(newWrite(test.resourceType, "", values)))
+			for pattern, isExpected := range map[string]bool{test.pattern: true, "arn:aws:kinesis:r:1:stream/other": false} {
+				err := application.Workspace.CheckRestrictions(newRestrictedState(pattern))
+				if err == nil && step.Workspace != nil {
+					err = step.Workspace.CheckRestrictions(newRestrictedState(pattern))
+				}
+				if (err != nil) != isExpected {
+					t.Errorf("%+v with unknown = %t and exempt = %t: apply gives error %v under %s", test, isUnknown, isExempt, err, pattern)
+				}
+			}
+		}
+	}
+}
+
+// L7.
+func TestEnvironmentThatHidesTagsIsRefused(t *testing.T) {
+	directory, text := t.TempDir(), formatResources(formatResource("aws_s3_bucket.a", "delete", `"arn":"arn:aws:s3:::a"`, ""))
+	for _, name := range []string{"TF_AWS_IGNORE_TAGS_KEYS", "TF_AWS_IGNORE_TAGS_KEY_PREFIXES"} {
+		t.Setenv(name, "legal")
+		_, gateErr := terraform.CreateWorkspace(directory, parsePlan(text))
+		_, applyErr := terraform.CreateApplication(directory, readSavedPlan(t, text, ""))
+		if !strings.Contains(fmt.Sprint(gateErr), name) || !strings.Contains(fmt.Sprint(applyErr), name) {
+			t.Errorf("errors are %v and %v, expected both to name %s", gateErr, applyErr, name)
+		}
+		recorded := parsePlan(text)
+		recorded.AllowsAnyAge = true
+		require.Value(terraform.OpenWorkspace(directory, recorded))
+		t.Setenv(name, "")
+		require.Value(terraform.CreateWorkspace(directory, parsePlan(text)))
+	}
+}
+
+// V5-149.
+func TestConnectionOfAProvisionerMustBeConstant(t *testing.T) {
+	text := addConfiguration(formatTaggedRule(`"description":"a"`), "", `{"address":"aws_security_group_rule.a","provisioners":[{"type":"remote-exec"}]}`)
+	checkOutcome(t, text, "blocked")
+	for connection, expected := range map[string]string{
+		`host = "db"`: "escalated", "host = \"db\"\nprivate_key = var.key": "escalated", "host = self.id": "blocked", "host = \"db\"\nscript_path = local.path": "blocked",
+	} {
+		block := "connection {\n" + connection + "\n}\n"
+		for _, body := range []string{block + `provisioner "remote-exec" { on_failure = continue }`, "provisioner \"remote-exec\" {\n" + block + "}"} {
+			checkSavedOutcome(t, text, "resource \"aws_security_group_rule\" \"a\" {\n"+body+"\n}", expected)
+		}
+	}
+	checkSavedOutcome(t, text, "", "blocked", "m-/a.tf.json", `{"resource":{"aws_security_group_rule":{"a":{"provisioner":{"remote-exec":{"connection":{"host":"${self.id}"}}}}}}}`)
+}
