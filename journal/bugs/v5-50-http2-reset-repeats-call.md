@@ -10,6 +10,7 @@
 
 **Test.** `TestNoHTTP2ResetRepeatsARequest` tries all 14 error codes, with and without a body. It fails without the fix.
 
-**Cost.** One connection and TLS handshake per request. `REFUSED_STREAM` is now `unknown`, although the server promises that nothing ran.
+**Cost.** One connection and TLS handshake per request. At 50 calls/s on four shared CPUs without TLS, three alternating runs added 3.5, 4.7 and 3.7 ms at the median before the fix, and 4.4, 3.9 and 4.9 ms after it. The earlier load of 1,000 calls/s was not measured again.
+`REFUSED_STREAM` is now `unknown`, although the server promises that nothing ran.
 
 **Not chosen.** Clearing `GetBody` still resends an empty body, and HTTP/1 alone breaks servers that speak only HTTP/2. A pool for reads would be a second path to keep correct.

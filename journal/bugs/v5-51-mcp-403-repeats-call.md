@@ -12,5 +12,6 @@ Streams are not resumed, because the SDK reports a failed resumption as the call
 **Test.** `TestRemoteCallIsWrittenOnceAndFailsAlone` answers an executed call with nine statuses, and cuts its response at each byte, while another call runs. It fails without the fix.
 
 **Cost.** A write takes two handshakes: one before the claim, so that a server that is down uses no approval, and one just before the call. Remote servers keep no state between calls. A 401 or 403 for the call alone needs an operator.
+At 50 calls/s on four shared CPUs without TLS, three alternating runs added 4.2, 4.6 and 4.5 ms at the median before the fix, and 26, 19 and 55 ms after it. The p99 rose from at most 18 ms to at most 151 ms.
 
 **Not chosen.** Using the first session for the call saves a handshake, but a restart during the wait for the decision would then make the call `unknown`.
