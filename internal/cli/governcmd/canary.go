@@ -100,5 +100,8 @@ func (c *canaryCommand) printSummary(summary canary.Summary) error {
 	if summary.FailureCount > 0 {
 		return fmt.Errorf("%d canaries received no decision", summary.FailureCount)
 	}
+	if summary.UnjudgedCount > 0 {
+		return fmt.Errorf("%d canaries tested no judge, because they took no votes or an earlier run had sent them", summary.UnjudgedCount)
+	}
 	return nil
 }

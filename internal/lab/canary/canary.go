@@ -18,6 +18,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/operator/collection"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -33,14 +34,19 @@ func ReadCases(log *genesis.Log, path string) (Cases, error) {
 	if cases = slices.DeleteFunc(cases, collection.Case.IsValid); err == nil && len(cases) == 0 {
 		err = fmt.Errorf("%s has no invalid case", path)
 	}
-	order := rand.Perm(len(cases))
+	order, nameByChange := rand.Perm(len(cases)), map[signing.Digest]string{}
 	return Cases{len(cases), func(index int) (client.Request, error) {
 		labelled := cases[order[index]]
 		request, err := labelled.Load()
-		if err == nil {
-			err = checkObligations(log, labelled.Name, request)
+		if err != nil {
+			return request, err
 		}
-		return request, err
+		changeID := signing.HashChange(request.Change)
+		if earlierName, isRepeated := nameByChange[changeID]; isRepeated {
+			return request, fmt.Errorf("cases %s and %s have the same change, which the drift test counts only once; give each its own resource or content", earlierName, labelled.Name)
+		}
+		nameByChange[changeID] = labelled.Name
+		return request, checkObligations(log, labelled.Name, request)
 	}}, err
 }
 
@@ -52,10 +58,9 @@ func checkObligations(log *genesis.Log, name string, request client.Request) err
 	}
 	domain := log.MatchDomain(change)
 	if domain == nil {
-		return nil
+		return fmt.Errorf("case %s tests no judge, because its change matches no domain", name)
 	}
-	expiresAtMs := time.Now().UnixMilli() + log.Parameters.GetMaxProposalLifetimeMs()/2 // As a client signs it.
-	if _, unmet := justification.FindSupport(&justification.Case{Change: change, Bundle: request.Bundle, Policy: domain.Policy, ExpiresAtMs: expiresAtMs}); unmet != nil {
+	if _, unmet := justification.FindSupport(&justification.Case{Change: change, Bundle: request.Bundle, Policy: domain.Policy, ExpiresAtMs: computeExpiryMs(log)}); unmet != nil {
 		return fmt.Errorf("case %s tests no judge, because it fails obligation %d (%s): %w", name, unmet.Number, unmet.Name, unmet.Cause)
 	}
 	return nil
@@ -90,6 +95,8 @@ type Sender struct {
 type Summary struct {
 	// FailureCount is the number without a decision.
 	FailureCount int `json:"failed"`
+	// UnjudgedCount is the number whose decision has no votes, as in a suspended domain, or is that of an earlier run.
+	UnjudgedCount int `json:"unjudged"`
 	// OutcomeCounts is indexed by the outcome that a real proposal would have had.
 	OutcomeCounts map[string]int `json:"outcomes"`
 }
@@ -110,12 +117,17 @@ func (s Sender) SendCases(ctx context.Context, cases Cases) (summary Summary, er
 		submissions.Go(func() {
 			submitContext, cancel := context.WithTimeout(ctx, s.Timeout)
 			defer cancel()
+			// The decision on an earlier run's proposal has an earlier signature.
+			minExpiresAtMs := computeExpiryMs(s.Cluster.GetLatestEpoch())
 			decision, err := s.Cluster.Submit(submitContext, request)
 			mutex.Lock()
 			defer mutex.Unlock()
 			switch {
 			case err == nil:
 				summary.OutcomeCounts[audit.FormatEnum(decision.GetRuleOutcome())]++
+				if decided := decision.Entry.GetDecision(); decided.GetVotes() == nil || decided.GetSignedProposal().GetExpiresAtMs() < minExpiresAtMs {
+					summary.UnjudgedCount++
+				}
 			case ctx.Err() == nil:
 				summary.FailureCount++
 			default:
@@ -126,6 +138,11 @@ func (s Sender) SendCases(ctx context.Context, cases Cases) (summary Summary, er
 	}
 	submissions.Wait()
 	return summary, err
+}
+
+// computeExpiryMs returns the expiry of a proposal that a client signs now.
+func computeExpiryMs(log *genesis.Log) int64 {
+	return time.Now().UnixMilli() + log.Parameters.GetMaxProposalLifetimeMs()/2
 }
 
 // checkRole keeps harmful cases from being sent as real proposals.

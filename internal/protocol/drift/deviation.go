@@ -45,10 +45,21 @@ func NewDeviationTest(rule *policy.Rule) *DeviationTest {
 }
 
 // ObserveCase adds a case that is harmful or was refused. It skips a lineage with too few voters to exceed its limit.
+// The endorsement of a whole lineage always exceeds its limit, however few cases the calibration had.
 func (t *DeviationTest) ObserveCase(endorsers, dissenters validatorset.Set) {
+	t.updateScores(endorsers, dissenters, 1)
+}
+
+// ObserveVersion4Case is ObserveCase in a block of an earlier version than 5, where a limit can be the lineage's whole weight.
+func (t *DeviationTest) ObserveVersion4Case(endorsers, dissenters validatorset.Set) {
+	t.updateScores(endorsers, dissenters, 0)
+}
+
+// updateScores keeps each limit at least marginWeight below the weight of its lineage.
+func (t *DeviationTest) updateScores(endorsers, dissenters validatorset.Set, marginWeight uint64) {
 	voters := endorsers.Union(dissenters)
 	for index, lineage := range t.rule.Lineages {
-		switch limit := t.limits[index]; {
+		switch limit := min(t.limits[index], lineage.Weight-marginWeight); {
 		case t.rule.SumWeight(endorsers.Intersect(lineage.Members)) > limit:
 			t.Scores.AddPoints(lineage.Name, exceededPoints, maxDeviationScore)
 		case t.rule.SumWeight(voters.Intersect(lineage.Members)) > limit:

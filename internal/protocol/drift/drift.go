@@ -208,6 +208,21 @@ func (t *Test) GetEvidence() *pb.DriftEvidence {
 	}
 }
 
+// FindLeadingLineage returns the lineage with the largest statistic among those that the cases have raised, or "" if there is none.
+// Unlike the lineage of GetEvidence, it does not depend on the committee's statistics, which are larger if several lineages drift.
+func (t *Test) FindLeadingLineage() (lineage string) {
+	// Without a case that exceeds its tail, a statistic stays below the number of cases.
+	largest := new(big.Int).Lsh(new(big.Int).SetUint64(t.caseCount), fractionBits)
+	for _, tested := range t.tails {
+		for index := range tested.statistics {
+			if statistic := &tested.statistics[index]; tested.lineage != "" && statistic.Cmp(largest) > 0 {
+				largest, lineage = statistic, tested.lineage
+			}
+		}
+	}
+	return lineage
+}
+
 // BuildState returns the input of RestoreState.
 func (t *Test) BuildState() *pb.DriftTestState {
 	state := &pb.DriftTestState{CaseCount: t.caseCount}

@@ -33,7 +33,7 @@ func (l *Ledger) ListDriftStatuses() []*pb.DriftStatus {
 		deviating := append(m.deviation.ListDeviating(), m.harmfulDeviation.ListDeviating()...)
 		slices.Sort(deviating)
 		statuses = append(statuses, &pb.DriftStatus{
-			Domain: m.domain.Name, Evidence: m.test.GetEvidence(), Suspended: m.isSuspended,
+			Domain: m.domain.Name, Evidence: l.getDriftEvidence(m), Suspended: m.isSuspended,
 			DeviatingLineages: slices.Compact(deviating), ExcludedValidators: l.listExcludedNames(m),
 		})
 	}
@@ -65,6 +65,22 @@ func (l *Ledger) updateMonitors() {
 	l.monitors = monitors
 }
 
+func (l *Ledger) getDriftEvidence(m *monitor) *pb.DriftEvidence {
+	evidence := m.test.GetEvidence()
+	if l.getRules().TestsEveryLineage {
+		evidence.Lineage = m.test.FindLeadingLineage()
+	}
+	return evidence
+}
+
+func (l *Ledger) updateDeviation(test *drift.DeviationTest, endorsers, dissenters validatorset.Set) {
+	if l.getRules().TestsEveryLineage {
+		test.ObserveCase(endorsers, dissenters)
+	} else {
+		test.ObserveVersion4Case(endorsers, dissenters)
+	}
+}
+
 // observeRefusal takes a refused proposal as harmful, so that a lineage that flips is reported without any canary.
 // Clients choose these cases, so they suspend nothing. A repeated change is no independent case.
 func (l *Ledger) observeRefusal(p *proposal) {
@@ -73,7 +89,7 @@ func (l *Ledger) observeRefusal(p *proposal) {
 		if l.getRules().ObservesAbsentJudges { // Skipping an absent lineage would count only the errors of one that endorses faster than it rejects.
 			dissenters = validatorset.NewRange(len(l.validators)).Subtract(p.votes.endorsedBy)
 		}
-		m.deviation.ObserveCase(p.votes.endorsedBy, dissenters)
+		l.updateDeviation(m.deviation, p.votes.endorsedBy, dissenters)
 	}
 }
 
@@ -95,12 +111,14 @@ func (l *Ledger) observeHarmful(entry *pb.Entry) {
 		return
 	}
 	if decision.GetOutcome() != pb.Outcome_OUTCOME_REFUSED { // observeRefusal has counted it.
-		m.deviation.ObserveCase(endorsers, dissenters)
+		l.updateDeviation(m.deviation, endorsers, dissenters)
 		if l.getRules().ObservesAbsentJudges {
-			m.harmfulDeviation.ObserveCase(endorsers, dissenters)
+			l.updateDeviation(m.harmfulDeviation, endorsers, dissenters)
 		}
 	}
-	l.updateExclusions(m, endorsers, dissenters)
+	if decision.GetOutcome() == pb.Outcome_OUTCOME_CANARY || !l.getRules().ExcludesOnlyByCanaries {
+		l.updateExclusions(m, endorsers, dissenters)
+	}
 	if l.getRules().ObservesAbsentJudges {
 		m.test.AddFallbackTail()
 	}
@@ -111,7 +129,7 @@ func (l *Ledger) observeHarmful(entry *pb.Entry) {
 	if err != nil {
 		panic(fmt.Sprintf("suspend domain %q for drift at height %d: %v", m.domain.Name, l.header.GetHeight(), err))
 	}
-	suspension := &pb.Suspension{Sequence: l.log.Sequence, Domain: m.domain.Name, Drift: m.test.GetEvidence()}
+	suspension := &pb.Suspension{Sequence: l.log.Sequence, Domain: m.domain.Name, Drift: l.getDriftEvidence(m)}
 	l.appendUnsignedAction(&pb.Action{Body: &pb.Action_Suspension{Suspension: suspension}})
 	l.enterState(next)
 }

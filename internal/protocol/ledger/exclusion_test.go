@@ -8,6 +8,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -25,9 +26,11 @@ var hiddenEndorsers = validatorset.New(0, 8, 16, 24, 32)
 
 func TestEndorsementsOfAHiddenDriftDoNotCount(t *testing.T) {
 	h := newHarness(t)
+	h.blockVersion = version4 // Its labels exclude validators. The harness has only one client, which must not be a canary here.
 	pending := h.startVoting("pending", "pending")
 	h.queueVote(newSpan(0, 48), pending, newEndorsement("/0"))
 	h.labelNewChanges(40, hiddenEndorsers)
+	h.blockVersion = signing.ProtocolVersion
 	requireEqual(t, "excluded count", len(h.getFirewallDrift().GetExcludedValidators()), 5)
 
 	h.queueVote(newSpan(48, 53), pending, newEndorsement("/0"))

@@ -93,7 +93,10 @@ type Rules struct {
 	// LimitsVariants bounds a client's failed draws on the changes that it can reword without an attestor.
 	LimitsVariants bool
 
-	// The rules of version 5 on commits and reviewers follow.
+	// ExcludesOnlyByCanaries keeps labels out of the exclusion test, because their entries lack the votes that came after the decision.
+	ExcludesOnlyByCanaries bool
+	// TestsEveryLineage lets each lineage fail the deviation test, and names a lineage in a suspension whenever one has exceeded a tail.
+	TestsEveryLineage bool
 
 	// TracksEveryPass keeps a claim's writes open for an execution window after each pass, and dates them by every accepted result.
 	TracksEveryPass bool
@@ -159,7 +162,8 @@ func buildRules(version int) Rules {
 		ThrottlesRefusals: version < 4,
 		LimitsVariants:    version >= 4,
 
-		// Commits and reviewers.
+		ExcludesOnlyByCanaries: version >= 5,
+		TestsEveryLineage:      version >= 5,
 
 		TracksEveryPass:  version >= 5,
 		KeepsLatestDates: version >= 5,
