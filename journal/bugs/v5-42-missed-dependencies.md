@@ -22,7 +22,7 @@ The evidence summary adds the keys that a dependency implies: its other spelling
 
 ## Cost
 
-Up to 16 more bytes per dependency. An attempt that is not yet checked at the upgrade, and whose summary lacks such a key, must be submitted again. A claim that is open across the upgrade conflicts on a part only in the spelling that it used.
+Up to 16 more bytes per dependency. An attempt that is not yet checked at the upgrade, and whose summary lacks such a key, must be submitted again. A claim that is open across the upgrade writes all parts of its resource if that has another spelling (`TestPartThatIsOpenAtTheUpgradeConflictsInEverySpelling`).
 
 ## Rejected designs and wrong guesses
 

@@ -37,7 +37,7 @@ func init() {
 		buildClaimMutant("a change outdates the subtrees that contain it", "writekeys.go", "range f.listWrittenSubtrees()", "range f.listWrittenSubtrees()[:0]",
 			"TestChangeInsideALocationOutdatesItsSubtree", granted),
 		buildClaimMutant("an inherited commit is denied", "conflicts.go", "if l.authorizations.isInherited(claim) {", "if false {",
-			"TestInheritedAuthorizationNeverPassesTheGate", granted),
+			"TestInheritedAuthorizationNeverPassesTheGate", "expected CLAIM_DENIAL_PRECEDES_UPGRADE"),
 		buildClaimMutant("an inherited claim outdates evidence", "inherited.go", "case a.Inherited.GetUnappliedCount() > 0", "case false",
 			"TestInheritedClaimOutdatesEveryDependency", granted),
 		buildClaimMutant("reworded changes share a limit", "proposal.go", "l.countVariantDraw(p, hasStandingApproval)", "_ = hasStandingApproval",

@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -169,4 +171,38 @@ func TestFaultyIngressPostdatesAResultByAtMostTheResponsiveWindow(t *testing.T) 
 	h.recordThroughIngress(replica, dayMs)
 	h.runFor(h.Log.Parameters.GetResponsiveWindowMs())
 	h.applyChanges(h.commitDependent("primary", "replica"))
+}
+
+func TestResultOfASlowHolderThroughALyingIngressOutdatesEarlierEvidence(t *testing.T) {
+	const lagMs = 900
+	h := newWindowHarness(t, signing.ProtocolVersion, 1)
+	replica := h.commitDependent("replica")
+	h.requireClaim(accepted, proposerName, replica)
+	backup := h.attestItem("primary", "replica")
+	backup.Attestation.IssuedAtMs += lagMs / 2
+	h.recordThroughIngress(replica, 0) // The true time is lagMs later.
+	h.runFor(lagMs)
+	h.queueClaims(2, h.signClaim(pb.ClaimKind_CLAIM_KIND_ACQUIRE, proposerName, h.commitWithEvidence("primary", backup)))
+	var violation error
+	if h.executeBlock(0).Entries[0].Entry.GetClaim().GetDenial() == accepted {
+		violation = errors.New("evidence from before the result passes the gate")
+	}
+	knownbug.ExpectFailure(t, "V5-141", violation, "passes the gate")
+}
+
+func TestObjectionThatVersion4LoweredStillWithdraws(t *testing.T) {
+	const errorMs = 600_000
+	h := newWindowHarness(t, version4, 1)
+	h.shiftClocks(2 * errorMs)
+	approval, denial := h.attestItem("orders"), h.attestItem("orders")
+	h.shiftClocks(-errorMs)
+	h.decideWithEvidence(refused, newItemRejection(1), "orders", denial)
+	h.shiftClocks(errorMs)
+	h.blockVersion = signing.ProtocolVersion
+	h.queueClaims(2, h.signClaim(pb.ClaimKind_CLAIM_KIND_ACQUIRE, proposerName, h.commitWithEvidence("orders", approval)))
+	var violation error
+	if h.executeBlock(0).Entries[0].Entry.GetClaim().GetDenial() == accepted {
+		violation = errors.New("evidence from before the objection passes the gate")
+	}
+	knownbug.ExpectFailure(t, "V5-36", violation, "passes the gate")
 }

@@ -19,7 +19,7 @@ func (f *footprint) listWrites(r *rules.Rules) iter.Seq[conflictKey] {
 	keys, hasWildcard := slices.Collect(f.listLiteralWrites()), false
 	isApproved := f.escalationEnd != 0
 	if f.attestedAtMs != 0 || isApproved {
-		keys = appendSpellingKeys(keys, f.resource, isApproved)
+		keys = appendSpellingKeys(keys, f.resource, isApproved || f.hasOnlyLiteralParts())
 	}
 	if isApproved {
 		hasWildcard = strings.ContainsAny(f.resource, bundle.Wildcards) || slices.ContainsFunc(f.affectedNames, governance.IsUnidentifiedWrite)
@@ -34,6 +34,16 @@ func (f *footprint) listWrites(r *rules.Rules) iter.Seq[conflictKey] {
 	}
 	slices.SortFunc(keys, func(a, b conflictKey) int { return bytes.Compare(a[:], b[:]) })
 	return slices.Values(slices.Compact(keys))
+}
+
+// hasOnlyLiteralParts reports whether the change writes a part under a spelling that no other one reads, as a summary of version 4 can.
+// A later summary of such a resource has the key of all its parts.
+func (f *footprint) hasOnlyLiteralParts() bool {
+	if !slices.ContainsFunc(f.dependencies, func(d dependency) bool { return d.isWritten && d.key != f.changeKey }) {
+		return false
+	}
+	normalized := footprint{resource: bundle.ListSpellings(f.resource).Normalized}
+	return f.findDependency(normalized.computeAllPartsKey()) == nil
 }
 
 // appendSpellingKeys appends the keys of the other spellings of a written resource, and of the subtrees that contain them.

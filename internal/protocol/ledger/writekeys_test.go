@@ -179,3 +179,21 @@ func TestOnlyAnEntryMayHaveASummaryWithoutImpliedKeys(t *testing.T) {
 	require.ErrorIs(t, bundle.CheckSummary(manifest, "primary", version4Summary), bundle.ErrWrongSummary)
 	require.ErrorIs(t, bundle.CheckDecidedSummary(manifest, "primary", nil), bundle.ErrWrongSummary)
 }
+
+func TestPartThatIsOpenAtTheUpgradeConflictsInEverySpelling(t *testing.T) {
+	h := newClaimHarnessInVersion(t, version4)
+	key, attempt := bundle.ComputeFingerprint([]byte("group/#public")), h.newAttempt(newProposal("key", "group/"), 60_000)
+	attempt.EvidenceSummary = signing.Marshal(&pb.EvidenceSummary{Items: []*pb.ItemSummary{
+		{Number: 1, IssuedAtMs: h.nowMs, IsBound: true, Parts: key[:], SourceChecksum: bundle.ComputeSourceChecksum("approval-service", "approval")},
+	}})
+	id := h.admitAttempt(0, attempt)
+	h.queueEvidence(id)
+	h.queueVote(h.online, id, newEndorsement(""))
+	writer := h.executeBlock(0).Entries[0].Entry.GetIndex()
+	h.requireClaim(accepted, proposerName, writer)
+	h.blockVersion = signing.ProtocolVersion
+	h.executeBlock(0)
+	h.requireBlocked(conflictUnapplied, writer, h.commitDependent("group", "group#public"))
+	h.recordResult(resultApplied, writer)
+	h.applyChanges(h.commitDependent("group", "group#public"))
+}
