@@ -28,6 +28,8 @@ type Application struct {
 	// DeferredAddresses are those of the resources that are decided on their final values.
 	DeferredAddresses []string
 
+	// hasStateOnlyChange is set if Workspace has a change that no write shows, so that only Terraform's success proves it.
+	hasStateOnlyChange bool
 	// effectsMutex is held from the mapping of a deferred rule or policy until its write has ended, so that each is judged with all earlier ones.
 	effectsMutex sync.Mutex
 	// mutex guards the fields below, and is taken after effectsMutex.
@@ -83,6 +85,8 @@ func CreateApplication(directory string, original *Plan) (*Application, error) {
 	a := &Application{Workspace: workspace, plan: &plan, occurrences: map[string]int{}}
 	for _, m := range mappers {
 		r := m.resource
+		hasNoWrite := r.ProviderName == builtinProvider || slices.Contains(r.Change.Actions, "forget") || slices.Contains(r.Change.Actions, "no-op")
+		a.hasStateOnlyChange = a.hasStateOnlyChange || hasNoWrite && len(m.changes) > 0
 		if r.ProviderName == builtinProvider { // It has no process, and changes only the state.
 			continue
 		}
@@ -321,11 +325,11 @@ func (s *Step) Finish(newState map[string]any, isApplied bool) {
 	}
 }
 
-// HasAppliedWorkspace reports whether every write of Workspace.Changes has succeeded.
+// HasAppliedWorkspace reports whether writes have applied all of Workspace.Changes.
 func (a *Application) HasAppliedWorkspace() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return !slices.ContainsFunc(a.resources, func(r *pendingResource) bool {
-		return r.state == stateDecided && r.unfinishedCount > 0 && !slices.Contains(a.DeferredAddresses, r.planned.Address)
+	return !a.hasStateOnlyChange && !slices.ContainsFunc(a.resources, func(r *pendingResource) bool {
+		return r.state == stateDecided && !r.wasDeferred && r.unfinishedCount > 0
 	})
 }

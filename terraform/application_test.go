@@ -121,6 +121,24 @@ func TestDeferredReplacementIsDecidedBeforeItsDeletion(t *testing.T) {
 	checkSummaries(t, applyWrite(application, newWrite(ruleType, oldRule, "")), nil)
 }
 
+// V5-86.
+func TestWorkspaceIsAppliedOnlyAfterAWriteForEachOfItsChanges(t *testing.T) {
+	rule, deposedRule := formatIngress("10.0.0.0/8", 22, 22), formatIngress("0.0.0.0/0", 22, 22)
+	resources := []string{formatResource(ruleType+".a", "create", "", rule, unknownGroup), addMembers(formatResource(ruleType+".a", "delete", deposedRule, ""), `"deposed":"00000001"`)}
+	for otherResource, isExpected := range map[string]bool{
+		formatResource("aws_s3_bucket.a", "no-op", `"id":"a"`, `"id":"a"`): true, formatResource("aws_s3_bucket.a", "forget", `"id":"a"`, ""): false,
+		strings.Replace(formatResource("terraform_data.a", "create", "", `"input":"a"`), providerAddress, "terraform.io/builtin/terraform", 1): false,
+	} {
+		application := createApplication(t, deferredRule, append(resources, otherResource)...)
+		if applyWrite(application, newWrite(ruleType, "", rule)); application.HasAppliedWorkspace() {
+			t.Error("the workspace is applied before the deletion of its deposed rule")
+		}
+		if applyWrite(application, newWrite(ruleType, deposedRule, "")); application.HasAppliedWorkspace() != isExpected {
+			t.Errorf("applied = %t after all writes beside %s", !isExpected, otherResource)
+		}
+	}
+}
+
 func TestDeletionIsBlockedIfItsObjectHasGainedAValue(t *testing.T) {
 	const arn, prior = `"arn":"arn:aws:s3:::a"`, `"arn":"arn:aws:s3:::a","policy":"{}","size":1`
 	for current, isBlocked := range map[string]bool{

@@ -65,14 +65,18 @@ func (a *applyCommand) runApply(command *cobra.Command, arguments []string) erro
 		return console.NewUsageError("the name of the saved plan is empty")
 	}
 	a.plan.path, a.plan.savedPlan.VerifiesProviders = arguments[0], true
-	if err := a.plan.loadPlan(ctx); err != nil {
-		return err
-	}
 	cluster, err := a.cluster.OpenClient()
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
+	applier.Cluster, applier.Timeout, applier.Options.ClaimID = cluster, a.cluster.Timeout, cmp.Or(applier.Options.ClaimID, rand.Text())
+	if err := applier.RecordOpenClaims(ctx, a.plan.getDirectory()); err != nil {
+		return err
+	}
+	if err := a.plan.loadPlan(ctx); err != nil {
+		return err
+	}
 	log, err := a.cluster.FetchConfiguration(ctx, cluster)
 	if err != nil {
 		return fmt.Errorf("fetch the exemptions: %w", err)
@@ -82,7 +86,6 @@ func (a *applyCommand) runApply(command *cobra.Command, arguments []string) erro
 	if err != nil {
 		return err
 	}
-	applier.Cluster, applier.Timeout, applier.Options.ClaimID = cluster, a.cluster.Timeout, cmp.Or(applier.Options.ClaimID, rand.Text())
 	applier.CollectEvidence, applier.ReportResults = a.collectEvidence, a.reportResults
 	if applier.Stdout, applier.Stderr = a.Stdout, a.Stderr; a.JSONOutput {
 		applier.Stdout = a.Stderr

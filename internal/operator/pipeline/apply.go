@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -36,37 +38,61 @@ type Applier struct {
 	Stdout, Stderr io.Writer
 
 	application *terraform.Application
+	journal     *claimJournal
+	// planClaim is the journal's key of the claim on the changes that the plan shows. An empty key stands for no claim.
+	planClaim string
 	// mutex guards the fields below and the calls of ReportResults.
 	mutex    sync.Mutex
 	failures []error
-	// pendingIndexes has, by Step.ObjectID, the claimed entries that still need the deletion of a replaced object.
-	pendingIndexes map[string][]uint64
+	// pendingClaims has, by Step.ObjectID, the claim that still needs the deletion of a replaced object.
+	pendingClaims map[string]string
+}
+
+// RecordOpenClaims logs the results that earlier runs in the workspace at directory could not record. It needs no plan.
+func (a *Applier) RecordOpenClaims(ctx context.Context, directory string) error {
+	if _, err := os.Stat(filepath.Join(directory, journalDirectory)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := a.recoverJournal(ctx, directory); err != nil {
+		return err
+	}
+	return a.journal.directory.Close()
+}
+
+// recoverJournal opens a.journal and records its results. That must precede each claim, which would reopen an earlier one.
+func (a *Applier) recoverJournal(ctx context.Context, directory string) (err error) {
+	if a.journal, err = openJournal(directory, a.sendResult); err != nil {
+		return err
+	}
+	if err := a.journal.recordResults(ctx); err != nil {
+		return errors.Join(err, a.journal.directory.Close())
+	}
+	return nil
 }
 
 // ApplyPlan claims the changes that the plan shows, runs Terraform, and decides the other resources on their final values.
 func (a *Applier) ApplyPlan(ctx context.Context, plan *terraform.Plan, application *terraform.Application) error {
-	a.application, a.pendingIndexes = application, map[string][]uint64{}
+	a.application, a.pendingClaims = application, map[string]string{}
 	providers, err := plan.ListInstalledProviders()
+	if err == nil {
+		err = a.recoverJournal(ctx, application.Workspace.Directory)
+	}
 	if err != nil {
 		return err
 	}
+	defer a.journal.directory.Close()
 	authorizations, err := a.collectAuthorizations(ctx, application.Workspace, 0)
 	if err != nil {
 		return err
 	}
-	indexes, err := a.claimChanges(ctx, authorizations)
-	if err != nil {
-		return err
+	if a.planClaim, err = a.claimChanges(ctx, authorizations); err == nil {
+		if err = a.runTerraform(ctx, plan, providers); err == nil {
+			a.addFailure(a.journal.markApplied(a.planClaim))
+		} else if claim, isOpen := a.journal.getClaim(a.planClaim); isOpen && !claim.IsApplied {
+			err = fmt.Errorf("%w; if the new plan must wait for a conflicting change, run 'declog withdraw' on the failed entries %v", err, claim.Indexes)
+		}
 	}
-	err = a.runTerraform(ctx, plan, providers)
-	for _, pending := range a.pendingIndexes {
-		a.addFailure(a.recordResult(ctx, pending, false))
-	}
-	isApplied := err == nil || application.HasAppliedWorkspace()
-	a.addFailure(a.recordResult(ctx, indexes, isApplied))
-	if !isApplied && len(indexes) > 0 {
-		err = fmt.Errorf("%w; if the new plan must wait for a conflicting change, run 'declog withdraw' on the failed entries %v", err, indexes)
-	}
+	a.addFailure(a.journal.recordResults(ctx))
 	return errors.Join(append(a.failures, err)...)
 }
 
@@ -107,9 +133,9 @@ func (a *Applier) gateWrite(ctx context.Context, write *terraform.Write, forward
 	if err != nil {
 		return err
 	}
-	indexes := a.swapPendingIndexes(step, nil)
+	claim := a.swapPendingClaim(step, "")
 	if step.Workspace != nil {
-		if indexes, err = a.authorizeStep(ctx, step); err == nil {
+		if claim, err = a.authorizeStep(ctx, step); err == nil {
 			err = step.CheckCurrentObject()
 		}
 	} else if step.Aliases != nil {
@@ -124,25 +150,30 @@ func (a *Applier) gateWrite(ctx context.Context, write *terraform.Write, forward
 			newState = write.Planned
 		}
 	}
-	a.addFailure(a.recordResult(ctx, indexes, isApplied))
-	step.Finish(newState, isApplied)
+	if isApplied {
+		a.addFailure(a.journal.markApplied(claim))
+	}
+	_ = a.journal.recordResult(ctx, claim) // After an error, the claim stays in the journal, and ApplyPlan records it.
+	if step.Finish(newState, isApplied); isApplied && a.application.HasAppliedWorkspace() {
+		a.addFailure(a.journal.markApplied(a.planClaim))
+	}
 	return err
 }
 
-// swapPendingIndexes sets the pending entries of the step's object, and returns the previous ones.
-func (a *Applier) swapPendingIndexes(step *terraform.Step, indexes []uint64) (previous []uint64) {
+// swapPendingClaim sets the pending claim of the step's object, and returns the previous one.
+func (a *Applier) swapPendingClaim(step *terraform.Step, claim string) (previous string) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	previous, a.pendingIndexes[step.ObjectID] = a.pendingIndexes[step.ObjectID], indexes
+	previous, a.pendingClaims[step.ObjectID] = a.pendingClaims[step.ObjectID], claim
 	return previous
 }
 
-// authorizeStep submits and claims all changes of step, and returns the entries that its write completes.
+// authorizeStep submits and claims all changes of step, and returns the claim that its write completes.
 // A claim has one result, so the other changes get a claim of their own.
-func (a *Applier) authorizeStep(ctx context.Context, step *terraform.Step) ([]uint64, error) {
+func (a *Applier) authorizeStep(ctx context.Context, step *terraform.Step) (string, error) {
 	decisions, err := a.collectAuthorizations(ctx, step.Workspace, a.ResolutionTimeout)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	var completed, pending []authorization
 	for _, decision := range decisions {
@@ -152,11 +183,11 @@ func (a *Applier) authorizeStep(ctx context.Context, step *terraform.Step) ([]ui
 			pending = append(pending, decision)
 		}
 	}
-	indexes, err := a.claimChanges(ctx, pending)
+	claim, err := a.claimChanges(ctx, pending)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
-	a.swapPendingIndexes(step, indexes)
+	a.swapPendingClaim(step, claim)
 	return a.claimChanges(ctx, completed)
 }
 
@@ -190,23 +221,29 @@ func (a *Applier) collectAuthorizations(ctx context.Context, workspace *terrafor
 	return authorizations, err
 }
 
-// claimChanges claims authorizations together, and returns the indexes of their entries.
-func (a *Applier) claimChanges(ctx context.Context, authorizations []authorization) (indexes []uint64, err error) {
-	if len(authorizations) == 0 {
-		return nil, nil
+// claimChanges claims authorizations together, and returns the claim's key in the journal.
+func (a *Applier) claimChanges(ctx context.Context, authorizations []authorization) (key string, err error) {
+	if len(authorizations) == 0 || ctx.Err() != nil {
+		return "", ctx.Err()
 	}
 	var decisions []*verify.Decision
-	options := a.Options
+	lifetime := time.Duration(a.Cluster.GetLatestEpoch().Parameters.GetMaxProposalLifetimeMs()) * time.Millisecond
+	options, claim := a.Options, openClaim{ClaimID: a.Options.ClaimID, ExpiresAt: time.Now().Add(a.Timeout + lifetime)}
 	for _, authorized := range authorizations {
 		options.PlanChanges = append(options.PlanChanges, authorized.change.Change)
-		decisions, indexes = append(decisions, authorized.decision), append(indexes, authorized.decision.Index)
+		decisions, claim.Indexes = append(decisions, authorized.decision), append(claim.Indexes, authorized.decision.Index)
 	}
-	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
+	if key, err = a.journal.addClaim(claim); err != nil {
+		return "", err
+	}
+	// An interrupt waits for the answer, because only a claim that is in the log can get a result.
+	claimContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), a.Timeout)
 	defer cancel()
-	if _, err = a.Cluster.ClaimChanges(ctx, options, decisions...); err != nil {
-		return nil, err
+	if _, err = a.Cluster.ClaimChanges(claimContext, options, decisions...); err != nil {
+		return "", err
 	}
-	return indexes, nil
+	a.journal.markGranted(key)
+	return key, ctx.Err()
 }
 
 // decideChanges collects no evidence for a change with a certificate, because new evidence would replace its decision or approval.
@@ -256,17 +293,16 @@ func (a *Applier) reportResults(workspace *terraform.Workspace, results []Result
 	return a.ReportResults(workspace, results)
 }
 
-// recordResult also runs after an interrupt.
-func (a *Applier) recordResult(ctx context.Context, indexes []uint64, isApplied bool) error {
-	if len(indexes) == 0 {
-		return nil
-	}
+// sendResult also runs after an interrupt.
+func (a *Applier) sendResult(ctx context.Context, claim openClaim) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), a.Timeout)
 	defer cancel()
-	if _, err := a.Cluster.RecordResult(ctx, a.Options.ClaimID, isApplied, "", indexes...); err != nil {
-		return fmt.Errorf("record applied = %t for the entries %v of claim %q: %w", isApplied, indexes, a.Options.ClaimID, err)
+	var note string
+	if !claim.IsApplied {
+		note = "not every write is known to have succeeded; some may have taken effect"
 	}
-	return nil
+	_, err := a.Cluster.RecordResult(ctx, claim.ClaimID, claim.IsApplied, note, claim.Indexes...)
+	return err
 }
 
 func (a *Applier) addFailure(err error) {
