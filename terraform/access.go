@@ -190,6 +190,10 @@ func avoidsExclusions(exclusions []string, pattern string, kept []string) bool {
 }
 
 func addGrantChanges(m *resourceMapper) {
+	// A role's state repeats the policies of its policy resources, and an update of another attribute writes none of them.
+	if m.resource.Type == "aws_iam_role" && m.isUpdate && !slices.Contains(m.resource.listChangedAttributes(), "inline_policy") {
+		return
+	}
 	before, after := mergePolicies(m.oldEffects.policies), mergePolicies(m.newEffects.policies)
 	if before.version != "" && after.version != "" && before.version != after.version {
 		m.addGap("the policy's Version changes, and with it the meaning of policy variables")

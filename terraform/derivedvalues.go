@@ -23,7 +23,7 @@ const providerNode = "provider"
 // indirectArguments can supply the value of any other argument of their block.
 var indirectArguments = []string{"for_each", "dynamic", "_"}
 
-// sourceReference is a reference, a call of the function sensitive, or the declaration that a variable or output is sensitive.
+// sourceReference is a reference, a markingCall, or the declaration that a variable or output is sensitive.
 type sourceReference struct {
 	// argument is the block's top-level argument or nested block that has the reference.
 	argument string
@@ -37,7 +37,7 @@ type sourceReference struct {
 	elementAttribute string
 	// isMarked is set within a call of sensitive, and for a declaration.
 	isMarked bool
-	// declaration is an address such as var.a, module.m.var.a or module.m.OUTPUT.
+	// declaration is an address such as var.a, module.m.var.a or module.m.OUTPUT, or the origin of a markingCall.
 	declaration string
 }
 
@@ -84,9 +84,11 @@ func listSourceReferences(module, enclosing string, body hcl.Body) (references [
 			name = enclosing
 		}
 		var markedRanges []hcl.Range
-		if root, isNativeSyntax := argument.Expr.(hclsyntax.Expression); isNativeSyntax {
-			for _, call := range listSensitiveCalls(root) {
-				markedRanges, references = append(markedRanges, call.Range()), append(references, sourceReference{argument: name, isMarked: true})
+		_, isNativeSyntax := argument.Expr.(hclsyntax.Expression)
+		for _, call := range listMarkingCalls(argument.Expr) {
+			references = append(references, sourceReference{argument: name, innerArgument: argument.Name, isMarked: true, declaration: call.origin})
+			if call.argument != nil && isNativeSyntax {
+				markedRanges = append(markedRanges, call.argument.Range())
 			}
 		}
 		elementAttributes := listElementAttributes(argument.Expr)

@@ -43,7 +43,10 @@ func (m *resourceMapper) describeResource(isUnmapped bool) (values []byte) {
 	}
 	m.setDigest(isUnmapped)
 	before, after := m.selectAttributes(isUnmapped)
-	before, after = projection{resourceMapper: m, isOld: true}.projectBlock(before), projection{resourceMapper: m}.projectNewValues(after)
+	oldSide, newSide := projection{resourceMapper: m, isOld: true}, projection{resourceMapper: m}
+	before, after = oldSide.projectBlock(before), newSide.projectNewValues(after)
+	oldSide.hideStateValues(before, m.before)
+	newSide.hideStateValues(after, m.after)
 	err := m.hideCopies(before, after)
 	m.err = cmp.Or(m.err, err)
 	var isOldComplete, isNewComplete bool

@@ -96,11 +96,11 @@ func TestOversizedValuesEscalateWithAValuesFile(t *testing.T) {
 	for index := range 600 {
 		users = append(users, fmt.Sprintf(`"user-%d"`, index))
 	}
-	changes := listChanges(t, formatTaggedDeletion(`"name":"a","users":[`+strings.Join(users, ",")+`]`))
+	changes := listChanges(t, formatTaggedDeletion(`"name":"a","location":[`+strings.Join(users, ",")+`]`))
 	checkSummaries(t, changes, []string{"data.delete arn:aws:sqs:r:1:a", "unmapped: the values do not fit into a change"})
 	unmapped := changes[1]
 	if getDescription(unmapped, "values_file") != fmt.Sprintf("sha256:%x", sha256.Sum256(unmapped.Values)) || getDescription(unmapped, "old.name") != "a" ||
-		gjson.GetBytes(unmapped.Values, "old.users.599").String() != "user-599" {
+		gjson.GetBytes(unmapped.Values, "old.location.599").String() != "user-599" {
 		t.Errorf("content is %s, with %d bytes of values", unmapped.GetContent(), len(unmapped.Values))
 	}
 }

@@ -251,6 +251,7 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 	m := &resourceMapper{
 		plan: p, resource: resource, providers: p.findProviderBlocks(resource.resourceIdentity, resource.Deposed),
 		before: resource.getOldValues(), after: resource.getNewValues(), unknownPaths: p.listConfiguredUnknowns(resource),
+		isUpdate: slices.Equal(resource.Change.Actions, []string{"update"}),
 	}
 	for _, candidate := range resource.candidates {
 		m.providers = append(m.providers, p.findProviderBlocks(candidate.resourceIdentity, candidate.Deposed)...)
@@ -259,10 +260,9 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 	// Terraform can omit the mark of an unchanged value on the old side.
 	m.hasSensitiveOldValue = resource.findSensitivePath(m.before, resource.Change.BeforeSensitive) != "" ||
 		resource.findSensitivePath(m.before, resource.Change.AfterSensitive) != "" || resource.findSensitiveName() != "" || p.hasComputedCopy(resource) ||
-		m.hasDerivedIdentifier()
+		m.hasDerivedIdentifier() || m.findOldValueOrigin() != ""
 	mapping, isFound := findResourceType(resource)
 	actions := strings.Join(resource.Change.Actions, ",")
-	m.isUpdate = actions == "update"
 	switch {
 	case !isFound:
 		m.addGap("resource type %s of provider %s has no mapping", resource.Type, resource.ProviderName)

@@ -13,12 +13,12 @@ import (
 func TestOnlyListedAttributesAreLoggedInClearText(t *testing.T) {
 	const statement = `{"Sid":"a","Effect":"Allow","Principal":{"AWS":"*"},"Condition":{"StringEquals":{"sts:ExternalId":"a","aws:SourceVpc":"vpc-1"}}}`
 	change := listChanges(t, formatResources(formatResource("aws_example.a", "update",
-		`"policy_arn":"arn:aws:iam::aws:policy/ReadOnlyAccess","port":5432,`+formatNamedPolicy(readGrant),
+		`"policy_arn":"arn:aws:iam::aws:policy/ReadOnlyAccess","port":5431,`+formatNamedPolicy(readGrant),
 		`"policy_arn":"arn:aws:iam::aws:policy/AdministratorAccess","port":5432,"publicly_accessible":true,"password":"a","api_token":"a","pin":1234,"description":"a",
 		"tags":{"name":"a"},"environment":[{"variables":{"name":"a"}}],"route":[{"cidr_block":"0.0.0.0/0","note":"a"}],`+formatNamedPolicy(statement),
 		`"after_unknown":{"id":true}`)))[0]
 	for path, expected := range map[string]string{
-		"old.{policy_arn,port}": `{"policy_arn":"arn:aws:iam::aws:policy/ReadOnlyAccess"}`, "new.policy_arn": "arn:aws:iam::aws:policy/AdministratorAccess",
+		"old.{policy_arn,name}": `{"policy_arn":"arn:aws:iam::aws:policy/ReadOnlyAccess"}`, "new.policy_arn": "arn:aws:iam::aws:policy/AdministratorAccess",
 		"new.port": "5432", "new.publicly_accessible": "true", "new.route.0.cidr_block": "0.0.0.0/0", "new.id": "(unknown)",
 		"new.policy.Statement.0.Principal.AWS": "*", "new.policy.Statement.0.Condition.StringEquals.aws:SourceVpc": "vpc-1",
 	} {
@@ -27,7 +27,7 @@ func TestOnlyListedAttributesAreLoggedInClearText(t *testing.T) {
 		}
 	}
 	isSeen := map[string]bool{}
-	for path := range strings.FieldsSeq(`old.policy new.password new.api_token new.pin new.description new.tags new.environment new.route.0.note
+	for path := range strings.FieldsSeq(`old.policy old.port new.password new.api_token new.pin new.description new.tags new.environment new.route.0.note
 		new.policy.Statement.0.Sid new.policy.Statement.0.Condition.StringEquals.sts:ExternalId`) {
 		actual := getDescription(change, path)
 		if !strings.HasPrefix(actual, "(digest ") || isSeen[actual] {

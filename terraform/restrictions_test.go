@@ -144,8 +144,9 @@ func TestGroupWithUnchangedTagsEscalatesIfADefaultTagCanBeUnknown(t *testing.T) 
 }
 
 func TestDeletionOfASourceAndItsCopyEscalatesWithASensitiveReference(t *testing.T) {
-	checkOutcome(t, formatResources(formatResource("aws_ebs_volume.a", "delete", `"arn":"arn:aws:ec2:r:1:volume/a","id":"vol-1"`, ""),
-		formatResource("aws_ebs_snapshot.a", "delete", `"arn":"arn:aws:ec2:r:1:snapshot/a","volume_id":"vol-1"`, "", `"before_sensitive":{"volume_id":true}`)), "escalated")
+	checkOutcome(t, addMembers(formatResources(formatResource("aws_ebs_volume.a", "delete", `"arn":"arn:aws:ec2:r:1:volume/a","id":"vol-1"`, ""),
+		formatResource("aws_ebs_snapshot.a", "delete", `"arn":"arn:aws:ec2:r:1:snapshot/a","volume_id":"vol-1"`, "", `"before_sensitive":{"volume_id":true}`)),
+		`"output_changes":{"declog_public":{"after":["aws_ebs_volume.a","aws_ebs_snapshot.a"]}}`), "escalated")
 }
 
 func TestRestrictionOfAGroupOrRoleAppliesToItsRulesAndPolicies(t *testing.T) {

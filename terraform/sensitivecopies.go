@@ -9,8 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/hashicorp/hcl/v2"
-	"github.com/hashicorp/hcl/v2/hclsyntax"
 	"github.com/tidwall/gjson"
 )
 
@@ -123,26 +121,6 @@ func (s sensitiveValueSet) addModule(address string, module moduleConfiguration,
 	}
 }
 
-// listSensitiveConstants returns the argument of each call of the function sensitive in body, with nil for what is not constant.
-func listSensitiveConstants(body hcl.Body) (constants []any) {
-	if native, isNativeSyntax := body.(*hclsyntax.Body); isNativeSyntax {
-		for _, call := range listSensitiveCalls(native) {
-			constants = append(constants, evaluateSource(call.Args[0], nil))
-		}
-	}
-	return constants
-}
-
-func listSensitiveCalls(root hclsyntax.Node) (calls []*hclsyntax.FunctionCallExpr) {
-	_ = hclsyntax.VisitAll(root, func(node hclsyntax.Node) hcl.Diagnostics {
-		if call, isCall := node.(*hclsyntax.FunctionCallExpr); isCall && call.Name == "sensitive" && len(call.Args) == 1 {
-			calls = append(calls, call)
-		}
-		return nil
-	})
-	return calls
-}
-
 // addOutput skips each whole resource in value, which has marks of its own. An output must be sensitive if any attribute in it is.
 func (s sensitiveValueSet) addOutput(origin string, value, marks any, resources []resourceChange) {
 	switch value := value.(type) {
@@ -244,7 +222,8 @@ func (p *Plan) hasListedConstant(address string, sensitive sensitiveValue) bool 
 }
 
 func (m *resourceMapper) checkInstanceKeys() error {
-	return m.checkCopies("an instance key", strings.Join(instanceKey().FindAllString(fmt.Sprint(m.resource.listAddresses(), m.gaps), -1), " "))
+	keys := instanceKey().FindAllString(fmt.Sprint(m.resource.listAddresses(), m.gaps), -1)
+	return cmp.Or(m.checkCopies("an instance key", strings.Join(keys, " ")), m.checkOldInstanceKeys())
 }
 
 // hideCopies replaces each attribute of the projections that contains a sensitive value with its digest.

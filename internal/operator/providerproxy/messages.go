@@ -18,13 +18,13 @@ import (
 // Field numbers that tfplugin5.proto and tfplugin6.proto share.
 const (
 	// Requests. inputField is prior_state in ApplyResourceChange, current_state in ReadResource and config in ReadDataSource.
-	typeNameField, inputField                                                 protowire.Number = 1, 2
-	plannedStateField, configField, plannedPrivateField, plannedIdentityField protowire.Number = 3, 4, 5, 7
+	typeNameField, inputField      protowire.Number = 1, 2
+	plannedStateField, configField protowire.Number = 3, 4
 	// UpgradeResourceState and its RawState.
 	rawStateField, jsonField protowire.Number = 3, 1
 	// Responses.
-	stateField, readDiagnosticsField                      protowire.Number = 1, 2
-	privateField, applyDiagnosticsField, newIdentityField protowire.Number = 2, 3, 5
+	stateField, readDiagnosticsField protowire.Number = 1, 2
+	applyDiagnosticsField            protowire.Number = 3
 	// Diagnostic and DynamicValue.
 	severityField, summaryField, detailField protowire.Number = 1, 2, 3
 	messagePackField                         protowire.Number = 1
@@ -113,15 +113,10 @@ func findError(response []byte, diagnosticsField protowire.Number) error {
 	return nil
 }
 
-// encodeRefusal answers ApplyResourceChange with an error and the prior state, so that Terraform keeps the object in its state.
-func encodeRefusal(request []byte, reason error) []byte {
+// encodeRefusal answers ApplyResourceChange with an error and no state, so that Terraform keeps the object in its state as it is.
+// It would store a returned prior state with the sensitivity marks of the new configuration.
+func encodeRefusal(reason error) []byte {
 	diagnostic := slices.Concat(protowire.AppendVarint(protowire.AppendTag(nil, severityField, protowire.VarintType), errorSeverity),
 		rawproto.EncodeField(summaryField, []byte("declog blocked the write")), rawproto.EncodeField(detailField, []byte(reason.Error())))
-	response := rawproto.EncodeField(applyDiagnosticsField, diagnostic)
-	for source, target := range map[protowire.Number]protowire.Number{inputField: stateField, plannedPrivateField: privateField, plannedIdentityField: newIdentityField} {
-		if value := rawproto.GetField(request, source); value != nil {
-			response = append(response, rawproto.EncodeField(target, value)...)
-		}
-	}
-	return response
+	return rawproto.EncodeField(applyDiagnosticsField, diagnostic)
 }

@@ -168,7 +168,7 @@ func (p *Proxy) handleWrite(ctx context.Context, target *process, request []byte
 		})
 	}
 	if refusal != nil {
-		return encodeRefusal(request, refusal), nil
+		return encodeRefusal(refusal), nil
 	}
 	return response, err
 }

@@ -1,7 +1,6 @@
 package providerproxy
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -73,8 +72,8 @@ func TestOnlyPermittedCallsReachTheProvider(t *testing.T) {
 		response, err := client.callMethod(t.Context(), c.method, slices.Concat(rawproto.EncodeField(typeNameField, []byte(c.resourceType)),
 			rawproto.EncodeField(inputField, prior), rawproto.EncodeField(plannedStateField, planned), rawproto.EncodeField(configField, planned)))
 		if diagnostic := findError(response, applyDiagnosticsField); diagnostic != nil {
-			if err = diagnostic; !bytes.Equal(rawproto.GetField(response, stateField), prior) {
-				t.Errorf("%+v: the refusal lacks the prior state", c)
+			if err = diagnostic; rawproto.GetField(response, stateField) != nil { // V5-83
+				t.Errorf("%+v: the refusal has a state, which would get new marks", c)
 			}
 		}
 		if _, statErr := os.Stat(filepath.Join(workingDirectory, c.method)); (statErr == nil) != c.isForwarded || (err == nil) != c.isForwarded {

@@ -1,0 +1,15 @@
+# L17: a deletion logged an old name that came from a secret
+
+Known since release 0.4; a model that tested the Terraform connector reproduced it.
+
+**Symptom.** A log group was named after a sensitive output of a remote state. When its block was removed, or got a constant name, the old name entered the log.
+
+**Cause.** The origin of an old value was looked for in the present references, and a value without references counted as public.
+
+**Fix.** While the plan has any unmarked copy or undeclared remote output, every identifier or rule that a change removes counts as sensitive. The change logs digests and wildcards. A `data.delete` must name its ARN, and each deletion its instance key, so those are errors until `declog_public` lists the resource or the outputs.
+
+This does not cover a secret whose source has left the plan. That plan equals one in which the name was always public.
+
+**Test.** `TestOldIdentifierIsNotLoggedBesideAnUndeclaredRemoteOutput` and `TestOldInstanceKeyIsNotLoggedBesideAnUndeclaredRemoteOutput`.
+
+**Cost.** Beside such a copy, deletions of data and of `for_each` instances need `declog_public`, and removals of rules escalate.

@@ -1,0 +1,86 @@
+package terraform
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// A state does not say where a value came from, and a provider repeats the values of other resources in it without their marks.
+//
+// Invariant: a value from the state is a digest, unless it is a boolean, identifies the object, or belongs to a rule that the change removes.
+
+// identifyingAttributes, together with the name sources, say which object an old value belongs to.
+var identifyingAttributes = newNameSet(`arn id identifier location name policy_arn project region resource_group_name`)
+
+// isIdentifying reports whether the top-level attribute name is needed to tell what a change writes.
+func (r resourceIdentity) isIdentifying(name string) bool {
+	mapping, isFirewall := firewallTypes[r.Type]
+	isRulePart := isFirewall && (slices.Contains(mapping.mapped, name) || slices.Contains(directions, name))
+	return identifyingAttributes[name] || r.isNameSource(name) || isRulePart
+}
+
+// isFromConfiguration reports whether the change takes the new value of the top-level attribute name from the resource's block.
+// A creation has no state, so the provider can take its values only from there.
+func (m *resourceMapper) isFromConfiguration(name string) bool {
+	if !m.isUpdate {
+		return true
+	}
+	isConfigured := m.plan.isConfigured(m.resource.Address, name) || m.plan.mayConfigure(m.resource, name) && !isKnownText(m.after[name])
+	return isConfigured && slices.Contains(m.resource.listChangedAttributes(), name)
+}
+
+// hideStateValues replaces the members of projected, the projection of values, that come from the state.
+func (p projection) hideStateValues(projected, values attributes) {
+	for name := range projected {
+		_, isBoolean := values[name].(bool)
+		isKeptRule := !p.isOld && slices.Contains(directions, name) // A group repeats the rules of other resources.
+		if !isBoolean && (!p.resource.isIdentifying(name) || isKeptRule) && (p.isOld || !p.isFromConfiguration(name)) {
+			projected[name] = p.digestValue(name, values[name])
+		}
+	}
+}
+
+// findOldValueOrigin returns an unmarked copy from which an old identifier or rule can have come, or "".
+// The references show only where the present values come from, so any copy in the plan counts.
+func (m *resourceMapper) findOldValueOrigin() string {
+	r := m.resource
+	if m.before == nil || !r.hasEffect() || r.isStateOnly() {
+		return ""
+	}
+	isReplaced := func(name string) bool {
+		return r.isIdentifying(name) && r.isListed(m.before, name) && !isEmpty(m.before[name]) && !isSubset(m.before[name], m.after[name]) &&
+			(!m.isUpdate || m.after[name] != unknownValue || m.plan.mayConfigure(r, name))
+	}
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(m.before)), isReplaced) {
+		return ""
+	}
+	return m.findAnyCopy()
+}
+
+// findAnyCopy returns one of the plan's unmarked copies, or "" if it has none or publicOutput lists the resource.
+func (m *resourceMapper) findAnyCopy() string {
+	copies := m.plan.getUnmarkedCopies()
+	if len(copies) == 0 || m.plan.isPublicOrigin(instanceKey().ReplaceAllString(m.resource.Address, "")) {
+		return ""
+	}
+	return slices.Max(slices.Collect(maps.Keys(copies)))
+}
+
+// checkOldInstanceKeys returns ErrSensitiveValue if a string in the address of a deleted resource can have come from an unmarked copy.
+func (m *resourceMapper) checkOldInstanceKeys() error {
+	if m.before == nil || m.after != nil || !strings.Contains(m.resource.Address, `["`) {
+		return nil
+	}
+	return m.checkOldValue("instance key", m.findAnyCopy())
+}
+
+// checkOldValue returns ErrSensitiveValue unless origin is empty. subject names the value in the error.
+func (m *resourceMapper) checkOldValue(subject, origin string) error {
+	if origin == "" {
+		return nil
+	}
+	return fmt.Errorf("its old %s can derive from %s, which can be %w; if it is no secret, list %q in the root output %s",
+		subject, origin, ErrSensitiveValue, instanceKey().ReplaceAllString(m.resource.Address, ""), publicOutput)
+}

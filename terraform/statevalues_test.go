@@ -1,0 +1,118 @@
+package terraform_test
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/terraform"
+)
+
+var digestText = regexp.MustCompile(`[0-9a-f]{12,}`)
+
+// formatLoggedText returns all that the plan would log apart from digests, or its error.
+func formatLoggedText(plan *terraform.Plan) string {
+	changes, err := plan.ListChanges(nil)
+	text := fmt.Sprint(err)
+	for _, change := range changes {
+		text += "\n" + change.GetResource() + change.GetContent() + string(change.Values)
+	}
+	return digestText.ReplaceAllString(text, "")
+}
+
+func checkIndependenceOfSecret(t *testing.T, text string) {
+	t.Helper()
+	first, second := readSavedPlan(t, strings.ReplaceAll(text, "SECRET", "17"), ""), readSavedPlan(t, strings.ReplaceAll(text, "SECRET", "93"), "")
+	if second.ReferenceTime = first.ReferenceTime; formatLoggedText(first) != formatLoggedText(second) {
+		t.Errorf("the log depends on a value in the state:\n%s\n%s", formatLoggedText(first), formatLoggedText(second))
+	}
+}
+
+// V5-81: no comparison is needed, so the plan has no mark.
+func TestValueThatOnlyTheStateHasIsNotLogged(t *testing.T) {
+	policy := fmt.Sprintf(`"policy":%q`, `{"Statement":[{"Effect":"Allow","Action":"s3:GetObject","Resource":"arn:aws:s3:::SECRET/*"}]}`)
+	for resourceType, copied := range map[string]string{
+		"aws_iam_role": `"inline_policy":[{"name":"SECRET",` + policy + `}]`, "aws_s3_bucket": policy, "aws_sqs_queue": policy, "aws_kms_key": policy,
+		"aws_route_table": `"route":[{"cidr_block":"10.SECRET.0.0/16"}]`, "aws_iam_user": `"permissions_boundary":"SECRET"`,
+		"aws_security_group": `"ingress":[{` + formatIngress("10.SECRET.0.0/16", 22, 22) + `}]`,
+	} {
+		before := `"id":"sg-1","name":"analyst",` + copied
+		update := formatCopyPlan(resourceType, "update", before, before+`,"description":"Keep it"`, `"errored":false`)
+		checkIndependenceOfSecret(t, update)
+		if name := getDescription(mapLastChange(strings.ReplaceAll(update, "SECRET", "1")), "new.name"); name != "analyst" {
+			t.Errorf("name of %s is %s, expected it in clear text", resourceType, name)
+		}
+		if resourceType != "aws_security_group" { // The firewall domain judges each removed rule.
+			checkIndependenceOfSecret(t, formatCopyPlan(resourceType, "delete", before, "", `"errored":false`))
+		}
+	}
+}
+
+// L17.
+func TestOldIdentifierIsNotLoggedBesideAnUndeclaredRemoteOutput(t *testing.T) {
+	const store = `"name":"SECRET","id":"SECRET","arn":"arn:aws:logs:r:1:log-group:SECRET"`
+	for _, test := range []struct{ resourceType, actions, before, after string }{
+		{"aws_cloudwatch_log_group", "delete", store, ""},
+		{"aws_cloudwatch_log_group", "delete,create", store, `"name":"constant"`},
+		{"aws_sns_topic", "delete", store, ""},
+		{"aws_iam_role_policy", "delete", strings.Replace(formatNamedPolicy(readGrant), `"ci"`, `"SECRET"`, 1), ""},
+		{ruleType, "delete", formatIngress("10.SECRET.0.0/16", 22, 22), ""},
+		{ruleType, "update", formatIngress("10.SECRET.0.0/16", 22, 22), formatIngress("10.1.0.0/16", 22, 22)},
+	} {
+		formatPlan := func(public string) string {
+			return addMembers(formatResources(formatResource(test.resourceType+".a", test.actions, test.before, test.after)), formatRemoteState(public))
+		}
+		checkIndependenceOfSecret(t, formatPlan(remoteState+".outputs.topic"))
+		for _, public := range []string{remoteState + ".outputs", test.resourceType + ".a"} {
+			plan := readSavedPlan(t, strings.ReplaceAll(formatPlan(public), "SECRET", "217"), "")
+			if text := formatLoggedText(plan); !strings.HasPrefix(text, "<nil>") || !strings.Contains(text, "217") {
+				t.Errorf("%+v with %s declared public logs %s, expected the old value", test, public, text)
+			}
+		}
+	}
+}
+
+func TestOldInstanceKeyIsNotLoggedBesideAnUndeclaredRemoteOutput(t *testing.T) {
+	deleted := strings.Replace(formatResource("aws_sns_topic.a", "delete", `"name":"t"`, ""), `topic.a"`, `topic.a[\"SECRET\"]"`, 1)
+	moved := addMembers(formatResource("aws_sns_topic.a", "update", `"name":"t"`, `"name":"t","tags":{"a":"b"}`), `"previous_address":"aws_sns_topic.b[\"SECRET\"]"`)
+	for _, resource := range []string{deleted, moved} {
+		checkIndependenceOfSecret(t, addMembers(formatResources(resource), formatRemoteState("")))
+		if text := formatLoggedText(readSavedPlan(t, addMembers(formatResources(resource), formatRemoteState("aws_sns_topic.a")), "")); !strings.Contains(text, "SECRET") {
+			t.Errorf("the plan logs %s, expected the key of a resource that is declared public", text)
+		}
+	}
+}
+
+// V5-82.
+func TestEachCallThatCanMarkAValueBlocksTheFinalValuesThatDeriveFromIt(t *testing.T) {
+	const topic = "\nresource \"aws_sns_topic\" \"a\" { name = try(\"${local.a}${uuid()}\") }"
+	for expression, origin := range map[string]string{
+		`sensitive(file("a"))`: "sensitive()", `core::sensitive(file("a"))`: "sensitive()", `templatefile("a", {})`: "templatefile()",
+		`upper(templatestring(local.b, {}))`: "templatestring()", `provider::a::b(1)`: "provider::a::b()", `upper(core::trimspace(file("a")))`: "",
+	} {
+		template := "${" + expression + "}"
+		for _, file := range [][2]string{
+			{"m-/a.tf", "locals { a = " + expression + " }"}, {"m-/a.tf.json", fmt.Sprintf(`{"locals":{"a":%q}}`, template)},
+			{"m-/a.tf.json", fmt.Sprintf(`{"locals":{"a":[{"b":[1,null,%q]}]}}`, template)}, {"m-/a.tf.json", fmt.Sprintf(`{"locals":{"a":{%q:true}}}`, template)},
+		} {
+			for _, public := range []string{"", origin} {
+				text := addMembers(formatResources(formatResource("aws_sns_topic.a", "create", "", `"region":"r"`, `"after_unknown":{"name":true}`)),
+					fmt.Sprintf(`"output_changes":{"declog_public":{"after":[%q]}}`, public))
+				application := require.Value(terraform.CreateApplication(t.TempDir(), readSavedPlan(t, text, topic, file[:]...)))
+				if _, err := application.BeginWrite(newWrite("aws_sns_topic", "", `"region":"r","name":"t"`)); errors.Is(err, terraform.ErrSensitiveValue) != (public != origin) {
+					t.Errorf("error is %v with %q declared public: %s", err, public, file[1])
+				}
+			}
+		}
+	}
+}
+
+func TestConstantOfASensitiveCallIsComparedInEachSyntax(t *testing.T) {
+	text := formatCopyPlan("aws_sns_topic", "create", "", `"name":"contract-1"`, `"errored":false`)
+	checkSavedOutcome(t, text, `locals { a = core::sensitive("contract") }`, "blocked")
+	checkSavedOutcome(t, text, "", "blocked", "m-/a.tf.json", `{"locals":{"a":"${sensitive(\"contract\")}"}}`)
+	checkSavedOutcome(t, text, "", "escalated", "m-/a.tf.json", `{"locals":{"a":"${upper(\"contract\")}"}}`)
+}
