@@ -47,6 +47,7 @@ var nameSources = []nameSource{
 	{"aws_dynamodb_*", "table_name", "arn:{partition}:dynamodb:{region}:{account}:table/"},
 	{"aws_ecr_*", "repository", "arn:{partition}:ecr:{region}:{account}:repository/"},
 	{"aws_efs_*", "file_system_id", "arn:{partition}:elasticfilesystem:{region}:{account}:file-system/"},
+	{"aws_elasticache_replication_group", "member_clusters", "arn:{partition}:elasticache:{region}:{account}:cluster:"},
 	{"aws_kinesis_*", "stream_arn", "arn:"},
 	{"aws_kms_*", "key_id target_key_id", "arn:{partition}:kms:{region}:{account}:key/"},
 	{"aws_lambda_*", "function_name", "arn:{partition}:lambda:{region}:{account}:function:"},

@@ -183,6 +183,9 @@ func (a *Application) BeginWrite(write *Write) (*Step, error) {
 		return nil, fmt.Errorf("the plan has no operation %s on a resource %s with these values in account %q", write.getOperation(), write.Type, write.Account)
 	}
 	step := &Step{ObjectID: joinAddress(resource.planned.Address, resource.planned.Deposed), application: a, resource: resource, candidates: candidates, write: write}
+	write.HasMarkedPrior = write.Prior != nil && slices.ContainsFunc(candidates, func(r *pendingResource) bool {
+		return r.planned.findSensitivePath(r.planned.getOldValues(), r.planned.Change.BeforeSensitive) != "" || r.planned.findSensitiveName() != ""
+	})
 	if mapping, _ := findResourceType(resource.planned); !isCovered && mapping.readEffects != nil {
 		a.effectsMutex.Lock()
 		step.holdsEffectsMutex = true

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/terraform"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -42,6 +43,23 @@ func TestRestrictionOfAReplicaCoversItsDestruction(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRestrictionOfAMemberClusterCoversTheDeletionOfItsGroup(t *testing.T) {
+	const prefix = "arn:aws:elasticache:r:" + otherAccount
+	text := formatResources(formatResource("aws_elasticache_replication_group.a", "delete", `"arn":"`+prefix+`:replicationgroup:a","member_clusters":["m-001"]`, ""))
+	checkRestricted(t, parsePlan(text), prefix+":cluster:m-001", "data.delete", true)
+	checkRestricted(t, parsePlan(text), prefix+":cluster:other", "data.delete", false)
+}
+
+// The plan is the one after `terraform state mv module.payments.aws_s3_bucket.a aws_s3_bucket.a`.
+func TestRestrictionOfAnAddressPrefixCoversAnObjectThatLeftIt(t *testing.T) {
+	plan := parsePlan(formatResources(formatResource("aws_s3_bucket.a", "delete", `"arn":"arn:aws:s3:::a"`, "")))
+	var violation error
+	if require.Value(terraform.CreateWorkspace(t.TempDir(), plan)).CheckRestrictions(newRestrictedState("terraform/module.payments*")) == nil {
+		violation = errors.New("the deletion of the moved object passes")
+	}
+	knownbug.ExpectFailure(t, "L8", violation, "moved object passes")
 }
 
 // V5-78.

@@ -116,3 +116,14 @@ func TestConstantOfASensitiveCallIsComparedInEachSyntax(t *testing.T) {
 	checkSavedOutcome(t, text, "", "blocked", "m-/a.tf.json", `{"locals":{"a":"${sensitive(\"contract\")}"}}`)
 	checkSavedOutcome(t, text, "", "escalated", "m-/a.tf.json", `{"locals":{"a":"${upper(\"contract\")}"}}`)
 }
+
+// V5-83.
+func TestWriteReportsAMarkedOldValue(t *testing.T) {
+	rule := formatIngress("10.0.0.0/8", 22, 22)
+	for marks, isExpected := range map[string]bool{`{"cidr_blocks":[true]}`: true, `{"cidr_blocks":[false]}`: false} {
+		write := newWrite(ruleType, rule, "")
+		if applyWrite(createApplication(t, "", formatResource(ruleType+".a", "delete", rule, "", `"before_sensitive":`+marks)), write); write.HasMarkedPrior != isExpected {
+			t.Errorf("HasMarkedPrior is %t with the marks %s", !isExpected, marks)
+		}
+	}
+}

@@ -21,6 +21,10 @@ type Write struct {
 	// ReadOtherObject is ReadObject for another type. state has the attributes that identify the object.
 	ReadOtherObject func(resourceType string, state map[string]any) (map[string]any, error)
 
+	// HasMarkedPrior is set by Application.BeginWrite if the state marks a listed value of Prior. If such a write fails, Terraform must
+	// get no state, because it would store that without the marks.
+	HasMarkedPrior bool
+
 	// owner has the values that readOwner read last.
 	owner attributes
 }

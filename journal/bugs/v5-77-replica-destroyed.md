@@ -6,10 +6,10 @@ Found by a model that tested the Terraform connector; a review added the replica
 
 **Cause.** The mapping assumed that a deletion destroys only its own ARN, and ignored every block that it did not know.
 
-**Fix.** A deletion commits only if each of its blocks is in a list of settings, which was taken from the schema of the AWS provider 6.46. Any other block escalates it, and adds the store's ARN in that block's region to `terraform.affects`. So does an update that removes or alters such a block.
+**Fix.** A deletion commits only if each of its blocks is in a list of settings, which was taken from the schema of the AWS provider 6.46. Any other block escalates it, and adds the store's ARN in that block's region to `terraform.affects`. So does an update that removes or alters such a block. The member clusters of an ElastiCache replication group are affected names too.
 
 The review proposed `*` as the region. The ledger takes a wildcard for any continuation, so one hold on any table would have blocked the removal of every replica for years. The wildcard remains only for a block without a loggable region.
 
 **Test.** `TestRestrictionOfAReplicaCoversItsDestruction`.
 
-**Cost.** The deletion of a replicated store escalates, as does one with a block of a later provider version. Objects that a list of strings names, such as `member_clusters`, are compared only with restrictions without `--action`.
+**Cost.** The deletion of a replicated store escalates, as does one with a block of a later provider version.

@@ -120,3 +120,11 @@ func encodeRefusal(reason error) []byte {
 		rawproto.EncodeField(summaryField, []byte("declog blocked the write")), rawproto.EncodeField(detailField, []byte(reason.Error())))
 	return rawproto.EncodeField(applyDiagnosticsField, diagnostic)
 }
+
+// selectDiagnostics returns a response of ApplyResourceChange without its state.
+func selectDiagnostics(response []byte) (selected []byte) {
+	for _, diagnostic := range rawproto.ListFields(response, applyDiagnosticsField) {
+		selected = append(selected, rawproto.EncodeField(applyDiagnosticsField, diagnostic)...)
+	}
+	return selected
+}

@@ -170,5 +170,8 @@ func (p *Proxy) handleWrite(ctx context.Context, target *process, request []byte
 	if refusal != nil {
 		return encodeRefusal(refusal), nil
 	}
+	if write.HasMarkedPrior && findError(response, applyDiagnosticsField) != nil { // The next refresh reads what the write has changed.
+		return selectDiagnostics(response), err
+	}
 	return response, err
 }

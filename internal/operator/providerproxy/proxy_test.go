@@ -1,6 +1,7 @@
 package providerproxy
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,11 @@ func TestMain(m *testing.M) {
 				return nil, errors.ErrUnsupported
 			}
 			state := rawproto.GetField(message.ProtoReflect().GetUnknown(), plannedStateField)
-			return wrapMessage(rawproto.EncodeField(stateField, state)), os.WriteFile(path.Base(request.URL.Path), nil, 0o600)
+			response := rawproto.EncodeField(stateField, state)
+			if bytes.HasPrefix(rawproto.GetField(message.ProtoReflect().GetUnknown(), typeNameField), []byte("failing")) {
+				response = append(response, encodeRefusal(errors.New("access denied"))...)
+			}
+			return wrapMessage(response), os.WriteFile(path.Base(request.URL.Path), nil, 0o600)
 		}).ServeHTTP(writer, request)
 	})}
 	panic(server.Serve(listener))
@@ -78,6 +83,28 @@ func TestOnlyPermittedCallsReachTheProvider(t *testing.T) {
 		}
 		if _, statErr := os.Stat(filepath.Join(workingDirectory, c.method)); (statErr == nil) != c.isForwarded || (err == nil) != c.isForwarded {
 			t.Errorf("%+v: reached the provider: %t, with error %v", c, statErr == nil, err)
+		}
+	}
+}
+
+// V5-83.
+func TestFailedWriteOfAMarkedObjectReturnsNoState(t *testing.T) {
+	directory := require.Value(os.MkdirTemp("", ""))
+	defer os.RemoveAll(directory)
+	provider := terraform.InstalledProvider{Address: "example/example", Executable: require.Value(os.Executable()), WorkingDirectory: t.TempDir()}
+	proxy := require.Value(Start([]terraform.InstalledProvider{provider}, directory, func(_ context.Context, write *terraform.Write, forward Forward) error {
+		write.HasMarkedPrior = write.Type != "failing_unmarked"
+		forward()
+		return nil
+	}, nil))
+	defer proxy.Close()
+	client, state := &process{version: 6, client: newSocketClient(filepath.Join(directory, "0"))}, encodeObject(map[string]any{"name": "a"})
+	for resourceType, hasState := range map[string]bool{"failing": false, "failing_unmarked": true, "succeeding": true} {
+		response := require.Value(client.callMethod(t.Context(), "ApplyResourceChange", slices.Concat(rawproto.EncodeField(typeNameField, []byte(resourceType)),
+			rawproto.EncodeField(inputField, state), rawproto.EncodeField(plannedStateField, state), rawproto.EncodeField(configField, state))))
+		err := findError(response, applyDiagnosticsField)
+		if (rawproto.GetField(response, stateField) != nil) != hasState || (err == nil) != (resourceType == "succeeding") {
+			t.Errorf("response for %s is %q, expected a state: %t", resourceType, response, hasState)
 		}
 	}
 }
