@@ -110,8 +110,8 @@ func newSampleVotesCommand(app *console.Application) *cobra.Command {
 		} else if app.JSONOutput {
 			return app.PrintJSON(counts)
 		}
-		app.PrintText("%d harmful and %d valid cases count, with %d missing votes, which can only make the profile stricter", counts.Harmful, counts.Valid, counts.MissingVotes)
-		app.PrintText("not distinct: %d near-duplicates and %d redacted cases; left out: %d harmful cases that fail an obligation", counts.NearDuplicates, counts.Redacted, counts.Unsupported)
+		app.PrintText("wrote %d harmful and %d valid cases, with %d missing votes, which can only make the profile stricter", counts.Harmful, counts.Valid, counts.MissingVotes)
+		app.PrintText("not distinct: %d near-duplicates and %d redacted cases, which may count only as errors; left out: %d harmful cases that fail an obligation", counts.NearDuplicates, counts.Redacted, counts.Unsupported)
 		return nil
 	})
 }

@@ -450,12 +450,12 @@ var mutants = []mutant{
 	{
 		"lineage rejection budget",
 		[]patch{{"policy/tally.go", "> part.RejectionBudget", "> r.TotalWeight"}},
-		simPackage, "TestSlowLineageIsHeard", "a harmful or uncalibrated change committed",
+		"./internal/protocol/ledger", "TestCommitWaitsForTheConfirmationOfOrderedDissent", "attempt is not pending",
 	},
 	{
 		"wait for a slow lineage",
 		[]patch{{"policy/tally.go", "return (isEnforced || r.GetMinimum(lineage) == 0) &&", "return false &&"}},
-		simPackage, "TestSlowLineageIsHeard", "a harmful or uncalibrated change committed",
+		"./internal/protocol/ledger", "TestSpareMemberIsAwaitedWhileItIsResponsive", "attempt is not pending",
 	},
 	{
 		"confirmation count",
@@ -603,7 +603,7 @@ var mutants = []mutant{
 	{
 		"lineage rejection budget of a panel",
 		[]patch{{"policy/tally.go", "> part.RejectionBudget", "> part.RejectionBudget && stage == r.committee.Stage"}},
-		simPackage, "TestDissentInThePanelReachesTheWholeLineage", "expected both members|exceeds the budget of lineage",
+		"./policy", "TestEvaluateTallyMatchesReference", "expected",
 	},
 	{
 		"zone stages meet delta",

@@ -117,7 +117,7 @@ func TestSampleBoundsTheErrorRateOfTrafficWithCopiesAndRedactions(t *testing.T) 
 }
 
 func TestCopiesAndRedactedCasesSupportNoRisk(t *testing.T) {
-	for text, expected := range map[string]string{"one template": "too few distinct cases", "": "needs 63 harmful cases and there are 0"} {
+	for text, expected := range map[string]string{"one template": "too few distinct cases", "": "too few cases: delta 0.05 needs 63 harmful cases and there are 0"} {
 		l := newTrafficLog(0)
 		for range 70 {
 			l.appendCase(text, true, false)
