@@ -2,6 +2,7 @@ package genesis
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -30,8 +31,17 @@ func (c *Client) IsReviewer() bool { return c != nil && len(c.Teams) > 0 }
 
 // ReviewsResource reports whether resource is in the scope of one of the reviewer's teams.
 func (c *Client) ReviewsResource(resource string) bool {
-	return slices.ContainsFunc(c.Teams, func(team *pb.ReviewerTeam) bool { return IsInTeamScope(team, resource) })
+	return slices.ContainsFunc(c.Teams, func(team *pb.ReviewerTeam) bool { return IsInTeamScope(team, resource) }) && !MayLeavePrefix(resource)
 }
+
+// These match the separators and the dots of a path, also percent-encoded any number of times.
+const separatorPattern, dotPattern = `[/\\]|%(25)*(2[fF]|5[cC])`, `\.|%(25)*2[eE]`
+
+var parentSegmentPattern = regexp.MustCompile(`(^|` + separatorPattern + `)(` + dotPattern + `){2}($|[;?#]|` + separatorPattern + `)`)
+
+// MayLeavePrefix reports whether an executor could find the path segment ".." in name: after percent-decoding,
+// with a backslash as a separator, or before a path parameter, a query or a fragment.
+func MayLeavePrefix(name string) bool { return parentSegmentPattern.MatchString(name) }
 
 // IsInTeamScope reports whether a pattern of team selects resource, and every name that a wildcard in resource stands for.
 // No scope has a name with the segment "..", by which a path can leave its prefix.

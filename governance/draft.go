@@ -60,7 +60,8 @@ func newDraft(state State, signed *pb.SignedAction, groupReceipts []*pb.Certific
 		return nil, err
 	}
 	for _, member := range draft.ListActions() {
-		if err := cmp.Or(state.Log.CheckReviewers(member.GetAction().GetResolution(), draft.ListSigners()...), state.CheckNewAction(member.GetAction())); err != nil {
+		if err := cmp.Or(state.Log.CheckReviewers(member.GetAction().GetResolution(), draft.ListSigners()...), state.CheckNewAction(member.GetAction()),
+			state.checkTeamApproval(member.GetAction().GetResolution()), state.CheckEligibility(member)); err != nil {
 			return nil, err
 		}
 	}
@@ -107,7 +108,7 @@ func (d *Draft) WriteFile(path string) error {
 func (d *Draft) Sign(key signing.PrivateKey) error {
 	if reviewer := d.Before.Log.FindReviewerByKey(key.GetPublicKey()); reviewer != nil {
 		for _, member := range d.ListActions() {
-			if err := d.Before.Log.CheckReviewers(member.GetAction().GetResolution(), reviewer.Name); err != nil {
+			if err := d.Before.CheckReview(member.GetAction().GetResolution(), member.GetReceipt().GetEntry(), reviewer.Name); err != nil {
 				return err
 			}
 		}

@@ -22,8 +22,9 @@ func (s State) checkTeamApproval(resolution *pb.Resolution) error {
 }
 
 // CheckReview returns an error if the scope of its team, a restriction or the change's origin or content keeps the reviewer from giving resolution.
-func (s State) CheckReview(resolution *pb.Resolution, reviewerName string) error {
-	return cmp.Or(s.Log.CheckReviewers(resolution, reviewerName), s.checkUnrestricted(resolution), s.checkTeamApproval(resolution))
+func (s State) CheckReview(resolution *pb.Resolution, escalation *pb.Entry, reviewerName string) error {
+	return cmp.Or(s.Log.CheckReviewers(resolution, reviewerName), s.checkUnrestricted(resolution), s.checkTeamApproval(resolution),
+		s.checkEligibility(resolution, escalation.GetDecision(), reviewerName))
 }
 
 // DescribeTeam returns one line with every field of team.

@@ -6,10 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -33,6 +35,8 @@ type reviewCommand struct {
 	team, reason, outputPath, draftPath string
 	omitsEvidence                       bool
 
+	// isPiped is set unless standard input is a terminal. The answers were then written without seeing the questions.
+	isPiped  bool
 	input    *bufio.Scanner
 	cluster  *client.Client
 	key      signing.PrivateKey
@@ -47,6 +51,7 @@ func newReviewCommand(app *console.Application) *cobra.Command {
 		Short: "As a reviewer, read the escalations of your teams, and approve or deny them",
 		Long: `Show each open escalation in your scope with its dissent and the cited text, read an answer from standard input,
 and sign it with the key of --config. With --group or --output, one answer covers all that are shown.
+Unless standard input is a terminal, name the escalations or a group.
 If your team needs several signatures, pass --output FILE; each further reviewer runs the command with --draft FILE.`,
 		RunE: r.runReview,
 	}
@@ -76,7 +81,8 @@ func (r *reviewCommand) runReview(command *cobra.Command, arguments []string) (e
 	}
 	defer r.cluster.Close()
 	ctx := command.Context()
-	r.input = bufio.NewScanner(command.InOrStdin())
+	file, isFile := command.InOrStdin().(*os.File)
+	r.input, r.isPiped = bufio.NewScanner(command.InOrStdin()), !isFile || !term.IsTerminal(int(file.Fd()))
 	if err := r.callWithTimeout(ctx, r.identifyReviewer); err != nil {
 		return err
 	}
@@ -98,13 +104,24 @@ func (r *reviewCommand) runReview(command *cobra.Command, arguments []string) (e
 	}
 	var thresholdErr error // One team's threshold must not block the escalations of the reviewer's other teams.
 	for single := range slices.Chunk(escalations, 1) {
-		if err := r.reviewEscalations(ctx, single); errors.Is(err, errNeedsDraft) {
+		if err := r.reviewEscalations(ctx, single); errors.Is(err, errNeedsDraft) && !r.hasListedAnswers() {
 			thresholdErr = err
 		} else if err != nil {
 			return err
 		}
 	}
 	return thresholdErr
+}
+
+// hasListedAnswers reports whether line n of standard input answers argument n, so that no escalation may be skipped.
+func (r *reviewCommand) hasListedAnswers() bool { return r.isPiped && len(r.selection.selectors) > 0 }
+
+// skipEscalation ends the command if the next escalation would get the skipped one's answer.
+func (r *reviewCommand) skipEscalation(cause string) error {
+	if r.hasListedAnswers() {
+		return fmt.Errorf("%s; the remaining answers are not used", cause)
+	}
+	return r.PrintNote(cause)
 }
 
 func (r *reviewCommand) callWithTimeout(ctx context.Context, call func(context.Context) error) error {
@@ -160,7 +177,7 @@ func (r *reviewCommand) selectTeam(escalations []*verify.Decision, isApproved bo
 		var cause error
 		for _, escalation := range escalations {
 			resolution := &pb.Resolution{EscalationIndex: escalation.Index, Proposal: escalation.GetProposal(), Approved: isApproved, Team: team.GetName()}
-			cause = cmp.Or(cause, r.state.CheckReview(resolution, r.reviewer.Name))
+			cause = cmp.Or(cause, r.state.CheckReview(resolution, escalation.Entry, r.reviewer.Name))
 		}
 		if cause == nil {
 			return team, nil
@@ -175,13 +192,16 @@ func (r *reviewCommand) selectTeam(escalations []*verify.Decision, isApproved bo
 
 // reviewEscalations asks for one answer to all escalations. It offers only those that the log would accept.
 func (r *reviewCommand) reviewEscalations(ctx context.Context, escalations []*verify.Decision) error {
+	firstIndex := escalations[0].Index
 	escalations, err := r.showEscalations(ctx, escalations)
-	if err != nil || len(escalations) == 0 {
+	if err != nil {
 		return err
+	} else if len(escalations) == 0 {
+		return r.skipEscalation(fmt.Sprintf("escalation %d is already resolved", firstIndex))
 	}
 	choices := []string{answerApprove, answerDeny, answerSkip}
 	if team, err := r.selectTeam(escalations, false); err != nil {
-		return r.PrintNote("you cannot resolve this: " + err.Error())
+		return r.skipEscalation("you cannot resolve this: " + err.Error())
 	} else if err := r.checkThreshold(team); err != nil {
 		return err
 	}
@@ -229,7 +249,7 @@ func (r *reviewCommand) reviewDraft(ctx context.Context) error {
 		return fmt.Errorf("draft %s is no resolution of a team", r.draftPath)
 	}
 	for _, member := range draft.ListActions() {
-		if err := r.state.CheckReview(member.GetAction().GetResolution(), r.reviewer.Name); err != nil {
+		if err := r.state.CheckReview(member.GetAction().GetResolution(), member.GetReceipt().GetEntry(), r.reviewer.Name); err != nil {
 			return err
 		}
 	}
@@ -274,6 +294,9 @@ func (r *reviewCommand) readAnswer(ctx context.Context, escalations []*verify.De
 	subject := fmt.Sprintf("escalation %d", escalations[0].Index)
 	if len(escalations) > 1 {
 		subject = fmt.Sprintf("all %d escalations", len(escalations))
+	}
+	if r.isPiped && len(r.selection.selectors) == 0 && r.selection.filter.GroupIndex == nil && r.draftPath == "" {
+		return "", "", console.NewUsageError("standard input is no terminal, and the queue may have changed since its answers were written; name the escalations by INDEX|ID or --group")
 	}
 	if !r.JSONOutput {
 		fmt.Fprintf(r.Stderr, "Your answer to %s (%s): ", subject, strings.Join(choices, ", "))

@@ -165,6 +165,9 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 	if err == nil {
 		err = l.checkAnsweredDate(signed)
 	}
+	if err == nil && l.getRules().RequiresEligibleApprovals {
+		err = l.checkTeamResolution(&pb.SignedAction{Action: signed.GetAction(), Signatures: record.GetSignatures(), Receipt: signed.GetReceipt()})
+	}
 	if err == nil && l.getRules().HasRationaleBundles {
 		err = CheckConversion(signed.GetAction(), next.Log, l.ListUnconvertedValidators())
 	}
@@ -193,6 +196,7 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 		l.restrictions = next.Restrictions
 	case label != nil || waiver != nil || signed.GetAction().GetResolution() != nil:
 		l.resolutions.addDigest(keyID, l.getAnswerTimeMs(signed))
+		l.recordOperatorDenial(signed)
 	case signed.GetAction().GetRedaction() != nil:
 		l.redactedItems, l.redactedBundles = next.RedactedItems, next.RedactedBundles
 	default:

@@ -2,10 +2,35 @@ package ledger
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
+
+// hashDeniedChange returns the key in l.resolutions that stands for the operators' denial of a change.
+func hashDeniedChange(resolution *pb.Resolution) signing.Digest {
+	changeID := signing.HashChange(resolution.GetProposal().GetChange())
+	return signing.Hash("denied-change", changeID[:])
+}
+
+// recordOperatorDenial keeps the teams from approving the same change for governance.ResolutionWindowMs.
+func (l *Ledger) recordOperatorDenial(signed *pb.SignedAction) {
+	resolution := signed.GetAction().GetResolution()
+	if resolution != nil && !resolution.GetApproved() && resolution.GetTeam() == "" && l.getRules().RequiresEligibleApprovals {
+		l.resolutions.addDigest(hashDeniedChange(resolution), l.getAnswerTimeMs(signed))
+	}
+}
+
+// checkTeamResolution returns nil for any other action.
+func (l *Ledger) checkTeamResolution(signed *pb.SignedAction) error {
+	resolution := signed.GetAction().GetResolution()
+	if resolution.GetTeam() != "" && resolution.GetApproved() && l.resolutions.getCount(hashDeniedChange(resolution)) > 0 {
+		return fmt.Errorf("team %q can only deny escalation %d: the operators have denied the same change", resolution.GetTeam(), resolution.GetEscalationIndex())
+	}
+	return l.GetGovernance().CheckEligibility(signed)
+}
 
 // assignReviewers records in the group of an approval which reviewers signed it, if any did.
 func assignReviewers(group *pb.AuthorizationGroup, record *pb.Governance) {

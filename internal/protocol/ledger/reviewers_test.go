@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -227,4 +229,96 @@ func TestVersion3RefusesTeamsAndDropsTheTeamOfAResolution(t *testing.T) {
 	h.blockVersion = signing.ProtocolVersion
 	h.applyAction(h.draftChange(newTeam("pay")))
 	h.applyAction(h.draftReview(second, true, "pay", "pay-0"))
+}
+
+// escalateFirewallChange returns the index of an escalation of pay/a that endorserCount validators endorse, and on which the others abstain.
+func (h *harness) escalateFirewallChange(endorserCount int) uint64 {
+	h.t.Helper()
+	id := h.startVoting(fmt.Sprint("key-", len(h.entries)), "pay/a")
+	h.queueVote(newSpan(0, endorserCount), id, newEndorsement(""))
+	h.queueVote(newSpan(endorserCount, len(h.Validators)), id, newAbstention(uncertain))
+	requireEqual(h.t, "outcome", h.executeBlock(0).Entries[0].Entry.GetDecision().GetOutcome(), escalated)
+	return uint64(len(h.entries) - 1)
+}
+
+// Version 4 accepts each approval, so only the checks of version 5 can refuse it.
+func TestTeamApprovesOnlyWhatTheEntryProvesEligible(t *testing.T) {
+	setFirewallAction := func(proposal *pb.Proposal) { proposal.Change.Action = "firewall.add_rule" }
+	registerProposer := func(key string) *pb.Operation {
+		client := &pb.Client{Name: proposerName, PublicKey: genesistest.DeriveKey(key).GetPublicKey(), Roles: []pb.Role{pb.Role_ROLE_PROPOSER}}
+		return &pb.Operation{Body: &pb.Operation_RegisterClient{RegisterClient: client}}
+	}
+	for name, test := range map[string]struct {
+		expected string
+		escalate func(h *harness) uint64
+	}{
+		"endorsed":        {"", func(h *harness) uint64 { return h.escalateFirewallChange(1) }},
+		"no policy":       {"", func(h *harness) uint64 { return h.escalateChange("pay/a..b/%2e") }},
+		"nobody endorses": {"does not show that it meets", func(h *harness) uint64 { return h.escalateFirewallChange(0) }},
+		"suspended": {"does not show that it meets", func(h *harness) uint64 {
+			h.applyAction(h.draftSuspension("firewall"))
+			return h.escalateChange("pay/a", setFirewallAction)
+		}},
+		"further member": {"does not show that it meets", func(h *harness) uint64 {
+			return h.escalateChange("pay/a", setFirewallAction, func(proposal *pb.Proposal) {
+				proposal.Change.Content = strings.Replace(proposal.Change.Content, "{", `{"a":1,`, 1)
+			})
+		}},
+		"earlier policy": {"under the current policy", func(h *harness) uint64 {
+			index, revised := h.escalateFirewallChange(1), proto.CloneOf(h.Log.FindDomain("firewall").Policy.Source)
+			revised.Revision++
+			h.applyAction(h.draftCalibratedChange(&pb.Operation{Body: &pb.Operation_SetPolicy{SetPolicy: revised}}))
+			return index
+		}},
+		"attempt limit": {"the reason attempt_limit", func(h *harness) uint64 {
+			for range h.Log.Parameters.GetMaxAttemptsPerChange() {
+				h.escalateFirewallChange(1)
+			}
+			return h.escalateChange("pay/a", setFirewallAction)
+		}},
+		"replaced key": {"no longer has the key", func(h *harness) uint64 {
+			index := h.escalateChange("pay/a")
+			h.applyAction(h.draftChange(registerProposer("new")))
+			return index
+		}},
+		"identity in another team": {"cannot approve it", func(h *harness) uint64 {
+			h.applyAction(h.draftChange(newTeam("other", func(team *pb.ReviewerTeam) {
+				team.Reviewers[0] = &pb.Reviewer{Name: "pay-0", PublicKey: genesistest.DeriveKey("pay-0").GetPublicKey(), Identities: []string{strings.ToUpper(proposerName)}}
+			})))
+			return h.escalateChange("pay/a")
+		}},
+		"denied by the operators": {"the operators have denied", func(h *harness) uint64 {
+			h.applyAction(h.draftResolution(h.escalateChange("pay/a"), false))
+			return h.escalateChange("pay/a")
+		}},
+		"denied by a team": {"", func(h *harness) uint64 {
+			h.applyAction(h.draftReview(h.escalateChange("pay/a"), false, "pay", "pay-1"))
+			return h.escalateChange("pay/a")
+		}},
+	} {
+		for _, version := range []uint32{version4, signing.ProtocolVersion} {
+			t.Run(fmt.Sprint(name, " in version ", version), func(t *testing.T) {
+				h := newClaimHarnessInVersion(t, version)
+				h.applyAction(h.draftChange(newTeam("pay")))
+				index := test.escalate(h)
+				if test.expected == "" || version == version4 {
+					h.applyAction(h.draftReview(index, true, "pay", "pay-0"))
+					return
+				}
+				h.requireRejected(h.draftReview(index, true, "pay", "pay-0"), test.expected)
+				h.applyAction(h.draftReview(index, false, "pay", "pay-0"))
+			})
+		}
+	}
+}
+
+func TestNoSpellingOfAParentSegmentIsInAScope(t *testing.T) {
+	h := newClaimHarness(t)
+	h.applyAction(h.draftChange(newTeam("pay")))
+	for _, name := range []string{"pay/%2e%2e/b", `pay/..\b`, "pay/.%2E%2fb", "pay/%252e%252e/b", "pay/..;/b", "pay/a%5c..", "pay/..#b"} {
+		affected := setAffectedNames(fmt.Sprintf("[%q]", name))
+		for _, index := range []uint64{h.escalateChange(name), h.escalateChange("pay/a", affected)} {
+			h.requireRejected(h.draftReview(index, true, "pay", "pay-0"), "outside the scope")
+		}
+	}
 }

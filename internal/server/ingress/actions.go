@@ -65,7 +65,7 @@ func (s *ActionSubmitter) PrepareAction(signed *pb.SignedAction) (*Action, error
 	}
 	next, _, err := state.Apply(signed, 0, s.config.Finalized.GetTimeMs())
 	if err == nil {
-		err = cmp.Or(state.CheckNewState(next), state.CheckNewAction(signed.GetAction()), secrets.ScanAction(signed.GetAction()))
+		err = cmp.Or(state.CheckNewState(next), state.CheckNewAction(signed.GetAction()), state.CheckEligibility(signed), secrets.ScanAction(signed.GetAction()))
 	}
 	switch {
 	case err == nil: // A failed lookup must not delay a suspension. The ledger refuses a repeated action.

@@ -1,0 +1,14 @@
+# V5-21: a team approved a refused change, or the proposal of a revoked key
+
+Found by a model that tested calibration and reviewers.
+
+**Symptom.** A change was refused three times for `total_exposure`, escalated at the attempt limit, and one reviewer approved it. A proposal of a leaked key was approved once its client had a new key.
+
+**Cause.** A team could approve whatever no check forbade. The ledger checked only the obligations that fail whatever the evidence, and looked the client up by its name.
+
+**Fix.** From version 5 on, the entry must prove that it is eligible. If a policy covers its action and resource, more than `f` validators, and so an honest one, must have endorsed it under the current policy. Its signature must verify under the client's current key. The reasons `revoked`, `attempt_limit` and `evidence_omitted` can only be denied.
+Requiring endorsements only of a change that matches a domain would not do: one further member in the content makes it match none. The check is outside `State.Apply` and `CheckReviewers`, which also serve old blocks and receipts.
+
+**Test.** `TestTeamApprovesOnlyWhatTheEntryProvesEligible`, in which version 4 accepts each approval that version 5 refuses.
+
+**Cost.** Only operators approve in a suspended or uncalibrated domain, a change of a covered action that misses its domain's `match`, or after a new policy or key. Approvals from before the upgrade stay valid for their execution window.
