@@ -190,3 +190,16 @@ func TestBucketSettingIsExemptOnlyAfterTheCreationOfItsBucket(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteOfABucketSettingIsExemptOnlyIfTheCreationSucceeded(t *testing.T) {
+	for _, isCreated := range []bool{true, false} {
+		plan := readSavedPlan(t, formatResources(formatResource("aws_s3_bucket.a", "create", "", `"bucket":"b"`),
+			formatResource("aws_s3_bucket_versioning.a", "create", "", `"region":"r"`, `"after_unknown":{"bucket":true}`)), `resource "aws_s3_bucket_versioning" "a" { bucket = each.value.id }`)
+		plan.Exemptions = exemptEverything
+		application, creation := require.Value(terraform.CreateApplication(t.TempDir(), plan)), newWrite("aws_s3_bucket", "", `"bucket":"b"`)
+		require.Value(application.BeginWrite(creation)).Finish(creation.Planned, isCreated)
+		if changes := applyWrite(application, newWrite("aws_s3_bucket_versioning", "", `"region":"r","bucket":"b"`)); (len(changes) == 0) != isCreated {
+			t.Errorf("changes are %q after a creation with success = %t", summarizeChanges(changes), isCreated)
+		}
+	}
+}
