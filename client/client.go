@@ -26,11 +26,9 @@ type Client struct {
 	verifier *verify.Verifier
 	pool     *pool
 	// knownLogSize covers every entry that the client has verified.
-	knownLogSize *atomic.Uint64
-	// exemptsSubmissions is set if the client has a pin, but does not compare the answers to its submissions with it.
-	exemptsSubmissions bool
-	collector          *attestor.Collector
-	configuration      *configurationCache
+	knownLogSize  *atomic.Uint64
+	collector     *attestor.Collector
+	configuration *configurationCache
 }
 
 // Counters count events since New, for a client and those that WithIdentity derived from it.
@@ -69,7 +67,7 @@ func Open(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client.pool.epochStore, client.pool.pin, client.exemptsSubmissions = store, store.OpenPin(), !config.PinSubmissions
+	client.pool.epochStore, client.pool.pin = store, store.OpenPin()
 	client.pool.racesConnections = config.RacesConnections
 	if client.collector, err = attestor.NewCollector(key, config.Attestors); err != nil {
 		return nil, err
@@ -78,7 +76,7 @@ func Open(config Config) (*Client, error) {
 }
 
 // New returns a client with the given name and key, which genesis or governance must have registered.
-// Each endpoint is the host:port of a validator's API. Unlike Open, it pins no checkpoint.
+// Each endpoint is the host:port of a validator's API. Unlike Open, it keeps its pinned checkpoint only in memory.
 func New(log *genesis.Log, name string, key signing.PrivateKey, endpoints []string) (*Client, error) {
 	verifier := verify.New(log)
 	pool, err := newPool(verifier, key, endpoints)

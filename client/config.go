@@ -19,9 +19,6 @@ type Config struct {
 	Endpoints []string `toml:"endpoints"`
 	// Attestors holds the host:port of each attestor that CollectEvidence may call, by its registered name.
 	Attestors map[string]string `toml:"attestors,omitempty"`
-	// PinSubmissions compares the receipts of Submit with the pinned checkpoint too, as the CLI does. It is off by default because it adds a round trip
-	// and a synced write, and ClaimChanges makes that comparison anyway. Set it if the program acts on a receipt without a claim. See journal/decisions/pins.md.
-	PinSubmissions bool `toml:"-"`
 	// RacesConnections dials another validator after each 150 ms without a connection, as the CLI does, instead of after 1 to 2 s. It is off by default because
 	// many clients would multiply the handshakes of an overloaded cluster. Set it in a short-lived program. See journal/decisions/status.md.
 	RacesConnections bool `toml:"-"`

@@ -120,7 +120,7 @@ func followEpochs(address string) connect.UnaryInterceptorFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			p := getPool(ctx)
 			knownEpoch := p.current.Load().epoch
-			if knownEpoch > genesis.Epoch {
+			if request.Header().Set(rpc.LogIDHeader, p.logID); knownEpoch > genesis.Epoch {
 				request.Header().Set(rpc.EpochHeader, strconv.FormatUint(knownEpoch, 10))
 			}
 			response, err := next(ctx, request)

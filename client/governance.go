@@ -81,7 +81,7 @@ func (c *Client) SubmitAction(ctx context.Context, signed *pb.SignedAction) (*ve
 		return selectEntryOrRefusal(entry, err, scanErr)
 	}
 	send := func(ctx context.Context, target *endpoint, _ []*sentRequest) (*verify.Decision, error) {
-		if c.pool.pin != nil && c.changesRegistration(signed.GetAction()) { // The comparison with the pin must precede such an action.
+		if c.changesRegistration(signed.GetAction()) { // The comparison with the pin must precede such an action.
 			if err := c.pool.confirmSource(ctx, target.getService()); err != nil {
 				return nil, err
 			}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,7 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// A client with a pin accepts an answer only after its source has proved that it belongs to the pinned history.
+// A client accepts an answer only after its source has proved that it belongs to the pinned history.
 // A failed proof is that validator's claim of ErrForked, so a liar only causes a failover, and f+1 validators end the call.
 
 // ErrForked means that more validators than may lie serve a log that does not continue the client's pinned checkpoint.
@@ -41,7 +42,7 @@ func enforcePin(key stubKey) connect.UnaryInterceptorFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			response, err := next(ctx, request)
 			p := getPool(ctx)
-			if _, isProof := request.Any().(*pb.ProveConsistencyRequest); isProof || p.pin == nil || ctx.Value(pinExemptionKey{}) != nil {
+			if _, isProof := request.Any().(*pb.ProveConsistencyRequest); isProof || ctx.Value(pinExemptionKey{}) != nil {
 				return response, err
 			}
 			if err == nil {
@@ -49,13 +50,34 @@ func enforcePin(key stubKey) connect.UnaryInterceptorFunc {
 					return nil, err
 				}
 			}
-			if isUnprovenAnswer(request, err) {
+			if needsSourceConfirmation(request, response, err) {
 				if err := p.confirmSource(ctx, key.loadStub()); err != nil {
 					return nil, err
 				}
 			}
 			return response, err
 		}
+	}
+}
+
+// needsSourceConfirmation reports whether an answer states anything that no checkpoint in it proves. It lists the exemptions, so that a new procedure has none.
+func needsSourceConfirmation(request connect.AnyRequest, response connect.AnyResponse, err error) bool {
+	if err != nil {
+		return isUnprovenAnswer(request, err)
+	}
+	switch message := response.Any().(type) {
+	case *pb.GetEvidenceResponse, *pb.GetEvidenceBatchResponse, *pb.ReadBallotsResponse, *pb.GetRationaleResponse:
+		return false // The caller verifies these against an entry.
+	case *pb.JudgeCaseResponse, *pb.SetFaultsResponse, *pb.EpochChain:
+		return false // These do not depend on the entries.
+	case *pb.GetStatusResponse, *pb.GetConfigurationResponse:
+		return isUnprovenAnswer(request, err) // These diagnose a fork, and read a backup, unless they must be current.
+	case *pb.ReadLogResponse:
+		return message.GetCheckpoint() == nil || isUnprovenAnswer(request, err)
+	case interface{ GetCertificate() *pb.Certificate }:
+		return message.GetCertificate() == nil || isUnprovenAnswer(request, err)
+	default:
+		return true
 	}
 }
 
@@ -130,10 +152,10 @@ func (p *pool) confirmSource(ctx context.Context, source declogv1connect.Decisio
 }
 
 func (p *pool) requireConsistency(ctx context.Context, source declogv1connect.DecisionServiceClient, first, second *pb.Checkpoint) error {
-	return checkConsistency(ctx, source, first, second, p.pin.GetPath())
+	return checkConsistency(ctx, source, first, second, cmp.Or(p.pin.GetPath(), "the client's memory"))
 }
 
-// checkConsistency returns nil if source proves that second extends first. Its errors name origin as the file of the trusted checkpoint.
+// checkConsistency returns nil if source proves that second extends first. Its errors name origin as the location of the trusted checkpoint.
 func checkConsistency(ctx context.Context, source declogv1connect.DecisionServiceClient, first, second *pb.Checkpoint, origin string) error {
 	response, err := source.ProveConsistency(ctx, &pb.ProveConsistencyRequest{FirstSize: first.GetLogSize(), SecondSize: second.GetLogSize()})
 	var cause string
@@ -141,7 +163,7 @@ func checkConsistency(ctx context.Context, source declogv1connect.DecisionServic
 	case connect.CodeOf(err) == connect.CodeNotFound:
 		cause = fmt.Sprintf("the validators have fewer than %d entries, although they are up to date or serve a backup", second.GetLogSize())
 	case connect.CodeOf(err) == connect.CodeOutOfRange:
-		return &unverifiedError{kind: ErrCheckpointExpired, text: fmt.Sprintf("%v, so the validators cannot prove that the log continues its %d entries; if that is the log_size in %s, delete that file",
+		return &unverifiedError{kind: ErrCheckpointExpired, text: fmt.Sprintf("%v, so the validators cannot prove that the log continues its %d entries; if that is the log_size in %s, discard it",
 			ErrCheckpointExpired, first.GetLogSize(), origin)}
 	case connect.CodeOf(err) == connect.CodeUnimplemented:
 		return newOldValidatorError("prove consistency with " + origin)
@@ -159,10 +181,10 @@ func checkConsistency(ctx context.Context, source declogv1connect.DecisionServic
 		"apply no change, and tell the operators that the log was rolled back or forked", ErrForked, origin, cause)}
 }
 
-// confirmCertificate returns nil if the client has no pin, or once the pinned history is proved to contain a verified certificate.
+// confirmCertificate returns nil once the pinned history is proved to contain a verified certificate.
 // A claim names only an index, at which a second history has another entry.
 func (c *Client) confirmCertificate(ctx context.Context, certificate *pb.Certificate) error {
-	if c.pool.pin == nil || certificate == nil || c.pool.proofs.isConfirmed(certificate.GetCheckpoint().GetHeader()) {
+	if certificate == nil || c.pool.proofs.isConfirmed(certificate.GetCheckpoint().GetHeader()) {
 		return nil
 	}
 	send := func(ctx context.Context, target *endpoint, _ []*sentRequest) (struct{}, error) {

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -26,6 +25,16 @@ func (v *mockValidator) ProveConsistency(ctx context.Context, request *pb.ProveC
 		hashes, err := v.log.tree.ConsistencyProof(request.GetFirstSize(), request.GetSecondSize())
 		return &pb.ProveConsistencyResponse{FirstRoot: v.log.tree.HashAt(request.GetFirstSize()), Hashes: hashes}, err
 	})
+}
+
+// proveFrom answers the requests for consistency proofs from log, and all others honestly.
+func proveFrom(log *mockLog) behavior {
+	return func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+		if proofRequest, isProof := request.(*pb.ProveConsistencyRequest); isProof {
+			return (&mockValidator{log: log, behavior: answerHonestly}).ProveConsistency(context.Background(), proofRequest)
+		}
+		return honest()
+	}
 }
 
 func createEpochStore(t *testing.T) *genesis.EpochStore {
@@ -115,15 +124,42 @@ func TestConcurrentUsersOfAPinAcceptOnlyOneHistory(t *testing.T) {
 	}
 }
 
-func TestExemptSubmissionRequestsNoProof(t *testing.T) {
+func TestClientWithoutFilesRefusesASecondHistory(t *testing.T) {
 	t.Parallel()
-	var proofCount atomic.Int64
-	c := startPinnedCluster(t, pinResources(t, "a"), newMockLog("a"), alterResponse(func(*pb.ProveConsistencyResponse) { proofCount.Add(1) }))
-	for expectedCount, isExempt := range []bool{true, false} {
-		c.exemptsSubmissions = isExempt
-		if require.Value(c.Submit(newContext(t, testTimeout), newRequest("b"))); require.Value(c.pool.pin.ReadCheckpoint()).GetLogSize() != uint64(1+expectedCount) || proofCount.Load() > int64(expectedCount) {
-			t.Errorf("with exemptsSubmissions %t, the pin or the count of %d proofs is unexpected", isExempt, proofCount.Load())
+	for otherResource, isForked := range map[string]bool{"a": false, "b": true} {
+		first, _ := startCluster(t, newMockLog(), answerHonestly, answerHonestly, answerHonestly)
+		require.Value(first.Submit(newContext(t, testTimeout), newRequest("a")))
+		second, _ := startCluster(t, newMockLog(), answerHonestly, answerHonestly, answerHonestly)
+		require.Value(second.Submit(newContext(t, testTimeout), newRequest(otherResource)))
+		if !isForked {
+			second = first
 		}
+		second.pool.pin = first.pool.pin
+		if _, err := second.Submit(newContext(t, testTimeout), newRequest("c")); errors.Is(err, ErrForked) != isForked || !isForked && err != nil {
+			t.Errorf("Submit returns %v, expected ErrForked: %t", err, isForked)
+		}
+	}
+}
+
+func TestOnlyListedProceduresAnswerWithoutThePin(t *testing.T) {
+	for _, test := range []struct {
+		request  connect.AnyRequest
+		response connect.AnyResponse
+	}{
+		{connect.NewRequest(&pb.ListEscalationsRequest{}), connect.NewResponse(&pb.ListEscalationsResponse{})},
+		{connect.NewRequest(&pb.SearchRequest{EndIndex: 1}), connect.NewResponse(&pb.SearchResponse{})},
+		{connect.NewRequest(&pb.GetJudgeReportRequest{}), connect.NewResponse(&pb.GetJudgeReportResponse{})},
+		{connect.NewRequest(&pb.SubmitRequest{}), connect.NewResponse(&pb.SubmitResponse{})},
+		{connect.NewRequest(&pb.GetDecisionRequest{}), connect.NewResponse(&pb.GetDecisionResponse{})},
+		{connect.NewRequest(&pb.ReadLogRequest{}), connect.NewResponse(&pb.ReadLogResponse{})},
+		{connect.NewRequest(&pb.GetConfigurationRequest{RequireCurrent: true}), connect.NewResponse(&pb.GetConfigurationResponse{})},
+	} {
+		if !needsSourceConfirmation(test.request, test.response, nil) {
+			t.Errorf("an empty %T is accepted without a comparison with the pin", test.response.Any())
+		}
+	}
+	if needsSourceConfirmation(connect.NewRequest(&pb.GetStatusRequest{}), connect.NewResponse(&pb.GetStatusResponse{}), nil) {
+		t.Error("a status needs the pin, so it cannot diagnose a fork")
 	}
 }
 

@@ -44,7 +44,8 @@ type endpoint struct {
 type pool struct {
 	key      signing.PrivateKey
 	verifier *verify.Verifier
-	// epochStore and pin are nil unless the client was opened from a configuration file.
+	logID    string
+	// epochStore is nil unless the client was opened from a configuration file.
 	epochStore *genesis.EpochStore
 	pin        *genesis.Pin
 	proofs     sharedProofs
@@ -85,7 +86,7 @@ func newPool(verifier *verify.Verifier, key signing.PrivateKey, addresses []stri
 		}
 	}
 	created := &pool{
-		key: key, verifier: verifier, configured: slices.Clone(addresses),
+		key: key, verifier: verifier, pin: genesis.NewMemoryPin(), logID: verifier.GetLatestEpoch().ID.String(), configured: slices.Clone(addresses),
 		dialer: newRacingDialer(), budget: newRetryBudget(), calls: newCallRegistry(), scanSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1)),
 	}
 	return created, created.updateEndpoints()

@@ -110,7 +110,7 @@ func TestReadLogReachesTheEndDespiteStaleValidators(t *testing.T) {
 	} {
 		var validators []*mockValidator
 		for _, log := range logs {
-			validators = append(validators, &mockValidator{log: log, behavior: answerHonestly})
+			validators = append(validators, &mockValidator{log: log, behavior: proveFrom(current)}) // A validator catches up before it denies a size.
 		}
 		if resources, err := collectResources(startValidators(t, validators...).ReadLog(newContext(t, testTimeout), 1)); resources != "bcdefg" || err != nil {
 			t.Errorf("%s: read %q with error %v, expected bcdefg", name, resources, err)
@@ -144,7 +144,10 @@ func TestReadLogBeyondTheEndIsEmpty(t *testing.T) {
 func TestReadLogRefusesForgedPages(t *testing.T) {
 	t.Parallel()
 	answerFrom := func(other *mockLog, edit func(*pb.ReadLogRequest)) behavior {
-		return func(ctx context.Context, request any, _ func() (any, error)) (any, error) {
+		return func(ctx context.Context, request any, honest func() (any, error)) (any, error) {
+			if _, isRead := request.(*pb.ReadLogRequest); !isRead {
+				return proveFrom(other)(ctx, request, honest)
+			}
 			edit(request.(*pb.ReadLogRequest))
 			return other.ReadLog(ctx, request.(*pb.ReadLogRequest))
 		}
@@ -162,7 +165,7 @@ func TestReadLogRefusesForgedPages(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			ctx := newContext(t, testTimeout)
+			ctx := addPinExemption(newContext(t, testTimeout)) // The pin must not hide a missing check of the pages.
 			misledClient, _ := startCluster(t, shared, switchAfterFirstRequest(forge))
 			if resources, err := collectResources(misledClient.ReadLog(ctx, 0)); resources != "ab" || !errors.Is(err, ErrVerification) {
 				t.Errorf("read %q with error %v, expected ab and ErrVerification", resources, err)

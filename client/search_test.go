@@ -85,7 +85,10 @@ func TestValidatorsCannotHideAnArchivedDecision(t *testing.T) {
 		}
 		return honest()
 	}
-	omitResults := func(ctx context.Context, request any, _ func() (any, error)) (any, error) {
+	omitResults := func(ctx context.Context, request any, honest func() (any, error)) (any, error) {
+		if _, isProof := request.(*pb.ProveConsistencyRequest); isProof {
+			return honest()
+		}
 		return forgetKeys(ctx, request, func() (any, error) { return &pb.SearchResponse{NextIndex: 3, EndIndex: 3}, nil })
 	}
 	c, _ := startCluster(t, shared, omitResults, omitResults, forgetKeys)

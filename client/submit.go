@@ -99,9 +99,6 @@ func (c *Client) submitRequest(ctx context.Context, request Request, detach bool
 	if err := c.checkKeyTime(s.proposal.GetIdempotencyKey()); err != nil {
 		return signing.Digest{}, nil, err
 	}
-	if c.exemptsSubmissions {
-		ctx = addPinExemption(ctx)
-	}
 	ingress := c.pool.acquireIngress(ctx)
 	s.ingress.Store(ingress)
 	defer s.releaseIngress()

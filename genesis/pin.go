@@ -24,7 +24,7 @@ import (
 //	State     Value
 //	empty     None: the file does not exist, and any checkpoint may become the pin.
 //	stored    That of the file, which is replaced atomically under a file lock.
-//	volatile  That in memory, from the first failed write on. Other processes do not see it.
+//	volatile  That in memory, without a file or from the first failed write on. Other processes do not see it.
 type Pin struct {
 	path     string
 	mutex    sync.Mutex
@@ -34,7 +34,10 @@ type Pin struct {
 // OpenPin returns the store's pin. It creates no file.
 func (s *EpochStore) OpenPin() *Pin { return &Pin{path: filepath.Join(s.directory, "pin.json")} }
 
-// GetPath returns the path of the pin's file.
+// NewMemoryPin returns an empty pin without a file.
+func NewMemoryPin() *Pin { return &Pin{} }
+
+// GetPath returns the path of the pin's file, or "" for a result of NewMemoryPin.
 func (p *Pin) GetPath() string { return p.path }
 
 // ReadCheckpoint returns the pinned checkpoint, or nil if there is none.
@@ -45,7 +48,7 @@ func (p *Pin) ReadCheckpoint() (*pb.Checkpoint, error) {
 }
 
 func (p *Pin) readLocked() (*pb.Checkpoint, error) {
-	if p.volatile != nil {
+	if p.volatile != nil || p.path == "" {
 		return p.volatile, nil
 	}
 	pinned := &pb.Checkpoint{}
@@ -65,15 +68,18 @@ func (p *Pin) readLocked() (*pb.Checkpoint, error) {
 func (p *Pin) CompareAndSwap(previous, next *pb.Checkpoint) (bool, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	unlock, writeErr := p.lockFile()
-	if writeErr == nil {
-		defer unlock()
+	var writeErr error
+	if p.path != "" {
+		var unlock func()
+		if unlock, writeErr = p.lockFile(); writeErr == nil {
+			defer unlock()
+		}
 	}
 	if current, err := p.readLocked(); err != nil || !proto.Equal(current, previous) {
 		return false, err
 	}
 	next = &pb.Checkpoint{LogSize: next.GetLogSize(), LogRoot: next.GetLogRoot()}
-	if p.volatile == nil {
+	if p.volatile == nil && p.path != "" {
 		if writeErr == nil {
 			writeErr = textfile.WriteMessage(p.path, next, 0o644)
 		}

@@ -11,6 +11,10 @@ async function submitExample(example) {
   return {...await client.submit(request), change: request.change};
 }
 
+// The entry of a claim names no configuration, also after the first epoch.
+const operatorKeys = '--key operators/operator-0.key --key operators/operator-1.key';
+assert.equal(runDeclog(`governance apply --parameter judge_timeout_ms=100s ${operatorKeys}`).outcome, 'configured');
+
 const commit = await submitExample('commit');
 await assert.rejects(client.claimChanges([commit]), {code: 'simulation'});
 await assert.rejects(client.claimChanges([{...commit, change: {...commit.change, resource: 'other'}}], gateOptions), {code: 'other_change'});
@@ -33,7 +37,6 @@ assert.deepEqual([claim.index, failureIndex, appliedIndex].map((index) => runDec
 await assert.rejects(client.recordResult(claim, {isApplied: false}), {code: 'not_claimed'});
 
 // An approval needs acceptResolution, and a restriction denies its claim.
-const operatorKeys = '--key operators/operator-0.key --key operators/operator-1.key';
 const escalation = await submitExample('escalate');
 runDeclog(`escalations resolve ${escalation.index} --approve ${operatorKeys}`);
 const approval = {change: escalation.change, receipt: (await client.getResolution(escalation))?.receipt};

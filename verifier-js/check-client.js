@@ -6,11 +6,12 @@ import {once} from 'node:events';
 import {readFileSync} from 'node:fs';
 import {createServer} from 'node:https';
 import {createServer as createTCPServer} from 'node:net';
+import {setTimeout as sleep} from 'node:timers/promises';
 import {gzipSync} from 'node:zlib';
 import {options, readRequest, runDeclog} from './check-cluster.js';
 import {Client} from './client.js';
 import {createCredentials} from './connection.js';
-import {verifyReceipt} from './receipt.js';
+import {getLogId, verifyReceipt} from './receipt.js';
 
 const client = new Client(options);
 for (const example of ['commit', 'refuse', 'escalate']) {
@@ -107,3 +108,24 @@ const receipt = /** @type {{epochs: unknown[]}} */ ((await new Client(options).s
 const omitting = await startLyingValidator((upload, response) => upload.resume() && response.end(JSON.stringify({certificate: {...receipt, epochs: undefined}})));
 const completed = await new Client({...options, endpoints: [omitting], knownEpochs: receipt.epochs}).submit(laterRequest);
 assert.equal(verifyReceipt(options.genesis, completed.receipt).index, completed.index);
+
+// A client accepts no receipt, absence or gate that its validators cannot link to its pin.
+/** @type {Record<string, [number, object]>} */
+const answers = {};
+const rolledBack = await Promise.all([0, 1].map((index) => startLyingValidator((call, response) => {
+  const [status, body] = answers[call.resume().url?.split('/').at(-1) ?? ''] ?? [503, {code: 'unavailable'}];
+  response.writeHead(call.headers['declog-log-id'] === getLogId(options.genesis) ? status : 503).end(JSON.stringify(body));
+}, index)));
+const pinnedClient = new Client({...options, endpoints: rolledBack, knownEpochs: receipt.epochs});
+answers.Submit = [200, {certificate: receipt}];
+await pinnedClient.submit(laterRequest, 20_000);
+answers.Submit = [200, {certificate: escalation.receipt}];
+answers.GetDecision = [404, {code: 'not_found'}];
+for (answers.ProveConsistency of /** @type {[number, object][]} */ ([[404, {code: 'not_found'}], [200, {first_root: Buffer.alloc(32).toString('base64')}]])) {
+  await assert.rejects(pinnedClient.submit(request, 20_000), {code: 'forked'});
+  await assert.rejects(pinnedClient.getResolution(escalation, 20_000), {code: 'forked'});
+}
+
+// Concurrent receipts of one history all pass, in any order.
+const concurrent = await Promise.all([...Array(12).keys()].map((number) => sleep(100 * number).then(() => client.submit({...request, change: {...request.change, resource: `zone/${number}`}}, 60_000))));
+assert.equal(new Set(concurrent.map(({index}) => index)).size, concurrent.length);

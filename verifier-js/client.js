@@ -6,6 +6,7 @@ import {buildClaim, buildDenialError, checkAuthorization, GateError, signClaim} 
 import {APIError, callMethod, createCredentials, openConnection} from './connection.js';
 import {Endpoints} from './endpoints.js';
 import {followEpochs} from './epochs.js';
+import {Pin} from './pin.js';
 import {hashMessage, requireCondition} from './primitives.js';
 import {buildProposal, signProposal} from './proposal.js';
 import {decodeMessage} from './protobuf.js';
@@ -18,7 +19,7 @@ import {verifyClaimAnswer, verifyReceipt} from './receipt.js';
 export {APIError, GateError};
 
 /** These end a call once more validators than may lie have returned the same one. */
-const finalCodes = ['invalid_argument', 'permission_denied', 'already_exists', 'aborted', 'not_found', 'memory_budget'];
+const finalCodes = ['invalid_argument', 'permission_denied', 'already_exists', 'aborted', 'not_found', 'memory_budget', 'forked', 'checkpoint_expired'];
 const [defaultTimeoutMs, requestTimeoutMs, handshakeTimeoutMs, minBackoffMs, maxBackoffMs] = [300_000, 15_000, 3000, 50, 5000];
 /** After a timeout, an upload extends the next request's by at most its time at this rate, up to the time after which validators end it. */
 const [minUploadBytesPerMs, maxUploadMs] = [64, 60_000];
@@ -39,6 +40,7 @@ export class Client {
   #key;
   #credentials;
   #endpoints;
+  #pin = new Pin();
   /** @type {Message} That of the latest known epoch. */
   #membership = {};
   /** @type {unknown[]} The proofs of the membership changes so far. Pass them to the next Client. */
@@ -104,7 +106,7 @@ export class Client {
       return decision.index;
     });
     const holder = {claimId: options.claimId ?? randomUUID(), indexes: checkAuthorizations(Date.now())};
-    const entry = await this.#submitClaim(buildClaim('ACQUIRE', this.#options.client, holder), timeoutMs);
+    const entry = await this.#submitClaim(buildClaim('ACQUIRE', this.#options.client, holder), timeoutMs, authorizations.map(({receipt}) => receipt));
     checkAuthorizations(Math.max(Date.now(), Number(entry.ledger_time_ms))); // The answer can reveal a later epoch, or a local clock that is behind.
     return {...holder, index: Number(entry.index)};
   }
@@ -123,11 +125,12 @@ export class Client {
    * Returns the entry that accepts claim. Every retry has the same nonce, so it gets the same answer.
    * @param {Message} claim
    * @param {number} timeoutMs
+   * @param {unknown[]} namedReceipts verified receipts of the entries that claim names
    */
-  async #submitClaim(claim, timeoutMs) {
+  async #submitClaim(claim, timeoutMs, namedReceipts = []) {
     const buildMessage = () => ({signed_claim: signClaim(this.#logId, this.#key, claim, this.#getExpiryMs())});
     const verifyAnswer = (/** @type {unknown} */ receipt) => ({entry: verifyClaimAnswer(this.#options.genesis, receipt, this.knownEpochs, claim)});
-    const {entry} = await this.#requestReceipt('SubmitClaim', buildMessage, verifyAnswer, Date.now() + timeoutMs);
+    const {entry} = await this.#requestReceipt('SubmitClaim', buildMessage, verifyAnswer, Date.now() + timeoutMs, namedReceipts);
     if (entry.claim.denial !== 'CLAIM_DENIAL_UNSPECIFIED') throw buildDenialError(entry.claim);
     return entry;
   }
@@ -153,9 +156,10 @@ export class Client {
    * @param {() => Message} buildMessage
    * @param {(receipt: unknown) => Answer} verifyAnswer
    * @param {number} deadlineMs
+   * @param {unknown[]} namedReceipts The message is sent only to a validator whose log has these, because a second history has other entries at their indexes.
    * @returns {Promise<Answer & {receipt: unknown}>}
    */
-  async #requestReceipt(method, buildMessage, verifyAnswer, deadlineMs) {
+  async #requestReceipt(method, buildMessage, verifyAnswer, deadlineMs, namedReceipts = []) {
     const {endpoints} = this.#options;
     /** @type {Map<string, string>} */
     const codesByServerKey = new Map(); // Several endpoints can lead to one validator.
@@ -163,20 +167,33 @@ export class Client {
     let lastFailure = 'none';
     // One slow route must not hold the call, so the limit grows only when requests time out.
     let maxRequestMs = requestTimeoutMs;
-    for (let backoffMs = minBackoffMs, remainingMs; (remainingMs = deadlineMs - Date.now()) > 0; backoffMs = Math.min(2 * backoffMs, maxBackoffMs)) {
+    for (let backoffMs = minBackoffMs; Date.now() < deadlineMs; backoffMs = Math.min(2 * backoffMs, maxBackoffMs)) {
       const endpoint = addresses.next().value;
       let serverKey = '';
       /** @type {AbortSignal | undefined} */
       let requestSignal;
-      try {
-        const message = buildMessage();
-        requestSignal = AbortSignal.timeout(Math.min(requestTimeoutMs + estimateEvidenceTimeMs(message.evidence?.contents ?? []), maxRequestMs, remainingMs));
-        const connection = await openConnection(endpoint, this.#credentials, AbortSignal.timeout(Math.min(handshakeTimeoutMs, remainingMs)));
-        serverKey = connection.serverKey.toString('hex');
+      /** @type {import('./pin.js').Source} */
+      const callEndpoint = async (calledMethod, message) => {
+        const leftMs = Math.max(deadlineMs - Date.now(), 0);
+        requestSignal = AbortSignal.timeout(Math.min(requestTimeoutMs + estimateEvidenceTimeMs(message.evidence?.contents ?? []), maxRequestMs, leftMs));
+        const connection = await openConnection(endpoint, this.#credentials, AbortSignal.timeout(Math.min(handshakeTimeoutMs, leftMs)));
+        if (connection.serverKey.toString('hex') !== (serverKey ||= connection.serverKey.toString('hex'))) {
+          connection.socket.destroy();
+          throw new Error("the server's key changed between two calls of one request");
+        }
         this.#endpoints.recordHandshake(endpoint);
-        const {certificate: receipt} = await this.#callValidator(connection, method, message, requestSignal);
+        return this.#callValidator(connection, calledMethod, message, requestSignal);
+      };
+      try {
+        for (const named of namedReceipts) await this.#pin.confirmReceipt(callEndpoint, named);
+        if (namedReceipts.length > 0) await this.#pin.confirmSource(callEndpoint);
+        const {certificate: receipt} = await callEndpoint(method, buildMessage()).catch(async (error) => {
+          if (error.code === 'not_found') await this.#pin.confirmSource(callEndpoint);
+          throw error;
+        });
         const answer = verifyAnswer(receipt);
         this.#adoptEpochs(receipt.epochs ?? []);
+        await this.#pin.confirmReceipt(callEndpoint, receipt);
         // verifyReceipt accepts a receipt without the known proofs, but another verifier may have only genesis.
         if (!receipt.epochs?.length && Number(receipt.checkpoint.header.epoch) > 1) receipt.epochs = this.knownEpochs.slice(0, Number(receipt.checkpoint.header.epoch) - 1);
         return {...answer, receipt};
@@ -211,7 +228,7 @@ export class Client {
    */
   async #callValidator({socket, serverKey}, method, message, signal) {
     if (this.#membership.validators.some((/** @type {Message} */ validator) => serverKey.equals(validator.public_key))) {
-      if (!this.#checkBundleSize(message)) return callMethod(socket, method, message, signal);
+      if (!this.#checkBundleSize(message)) return callMethod(socket, this.#logId, method, message, signal);
       // A later epoch may have raised the limit.
       const sizeError = await this.#fetchEpochs(socket, signal) && this.#checkBundleSize(message);
       throw sizeError || new Error('the evidence exceeded max_bundle_bytes of an epoch that may have ended');
@@ -245,7 +262,7 @@ export class Client {
    */
   async #fetchEpochs(socket, signal) {
     const {knownEpochs} = this;
-    const response = await callMethod(socket, 'GetEpochs', {known_epoch: knownEpochs.length + 1}, signal).catch(() => null);
+    const response = await callMethod(socket, this.#logId, 'GetEpochs', {known_epoch: knownEpochs.length + 1}, signal).catch(() => null);
     this.#adoptEpochs([...knownEpochs, ...response?.proofs ?? []]);
     return response !== null;
   }

@@ -83,7 +83,9 @@ function openRoute(genesisPolicies, certificate) {
 export function openConfiguration(logId, initial, membership, certificate) {
   const reference = certificate.entry.configuration;
   const excerpt = certificate.configuration;
-  if (!reference && !excerpt && membership.epoch === 1n) return initial;
+  // Of the entries that are supported, only a claim that is not one of exemptions names no configuration in any epoch.
+  const {claim} = certificate.entry;
+  if (!reference && !excerpt && (membership.epoch === 1n || claim && claim.claim?.kind !== 'CLAIM_KIND_EXEMPT')) return initial;
   requireCondition(reference && excerpt?.header, 'configuration reference or excerpt is incomplete');
   const {header, approvals, attestors, client, client_proof: proof} = excerpt;
   const action = certificate.entry.governance?.action;

@@ -65,17 +65,19 @@ export async function openConnection(endpoint, credentials, signal) {
 /**
  * Returns the parsed response, and closes the connection.
  * @param {TLSSocket} socket
+ * @param {Buffer} logId A validator of another log refuses the call.
  * @param {string} method
  * @param {object} message Its bytes are Buffers.
  * @param {AbortSignal} signal
  * @returns {Promise<any>}
  */
-export async function callMethod(socket, method, message, signal) {
+export async function callMethod(socket, logId, method, message, signal) {
   try {
     const body = JSON.stringify(message, function (name, value) {
       return Buffer.isBuffer(this[name]) ? this[name].toString('base64') : typeof value === 'bigint' ? String(value) : value;
     });
-    const options = {method: 'POST', path: `/declog.v1.DecisionService/${method}`, headers: {'Content-Type': 'application/json'}, createConnection: () => socket, signal};
+    const headers = {'Content-Type': 'application/json', 'Declog-Log-Id': logId.toString('hex')};
+    const options = {method: 'POST', path: `/declog.v1.DecisionService/${method}`, headers, createConnection: () => socket, signal};
     /** @type {import('node:http').IncomingMessage} */
     const response = await new Promise((resolve, reject) => {
       // After the status 101, Node emits only 'close', and ignores the signal.

@@ -88,3 +88,29 @@ export function verifyInclusion(type, leaf, {index, size, path, root}) {
   }
   requireCondition(index < size && usedCount === path.length && hash.equals(root), failure);
 }
+
+/**
+ * Checks an RFC 6962 proof that the checkpoint second extends first, whose size is not 0.
+ * @param {Message} first
+ * @param {Message} second
+ * @param {Message} response a ProveConsistencyResponse
+ */
+export function verifyConsistency(first, second, {first_root: firstRoot, hashes}) {
+  const failure = `the tree of ${second.log_size} leaves does not extend that of ${first.log_size}`;
+  requireCondition(firstRoot.equals(first.log_root) && hashes.every((/** @type {Buffer} */ hash) => hash.length === 32), failure);
+  let [node, lastNode, usedCount] = [first.log_size - 1n, second.log_size - 1n, 0];
+  let [firstHash, secondHash] = [firstRoot, firstRoot];
+  if (node < lastNode) {
+    while (node % 2n === 1n) [node, lastNode] = [node >> 1n, lastNode >> 1n];
+    if (node > 0n) firstHash = secondHash = hashes[usedCount++];
+    for (; lastNode > 0n; node >>= 1n, lastNode >>= 1n) {
+      const isRightChild = node % 2n === 1n;
+      if (!isRightChild && node === lastNode) continue;
+      const sibling = hashes[usedCount++];
+      requireCondition(sibling, failure);
+      if (isRightChild) firstHash = hashBytes(Buffer.of(1), sibling, firstHash);
+      secondHash = isRightChild ? hashBytes(Buffer.of(1), sibling, secondHash) : hashBytes(Buffer.of(1), secondHash, sibling);
+    }
+  }
+  requireCondition(first.log_size <= second.log_size && usedCount === hashes.length && firstHash.equals(first.log_root) && secondHash.equals(second.log_root), failure);
+}

@@ -62,3 +62,7 @@ Both now get `ErrOldValidator` for an answer without a proof. Users of those rel
 ## Size
 
 Without tests and generated code, 539 lines were added and 41 removed.
+
+## Later change
+
+Release 0.5 pins in every client and for every submission, and removes `PinSubmissions`. See [L1](../bugs/l1-clients-without-a-pin.md).

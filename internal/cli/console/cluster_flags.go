@@ -42,7 +42,7 @@ func (f *ClusterFlags) OpenClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.PinSubmissions, config.RacesConnections = true, true
+	config.RacesConnections = true
 	return client.Open(config)
 }
 

@@ -13,7 +13,7 @@ const MaxWait = 30 * time.Second
 // A request with it gets certificates without epoch proofs.
 const EpochHeader = "Declog-Epoch"
 
-// LogIDHeader is in the response to a HEAD request, so that a preflight check can compare its genesis with a peer's.
+// LogIDHeader names the log that a request is for. It is also in the response to a HEAD request, so that a preflight check can compare its genesis with a peer's.
 const LogIDHeader = "Declog-Log-Id"
 
 // ProtocolVersionHeader is in every response from protocol version 3 on. Earlier versions pass the read barrier for fewer requests.

@@ -92,6 +92,11 @@ func newAdmission(config Config, barrier *readBarrier, next http.Handler, errorW
 }
 
 func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	// A successor has the keys and addresses of its predecessor. For a client of another log it is unreachable, and no witness of anything.
+	if expected := request.Header.Get(rpc.LogIDHeader); expected != "" && expected != a.config.Log.ID.String() {
+		_ = a.errorWriter.Write(response, request, newError(connect.CodeUnavailable, "the server has log %s, but the client's genesis is that of log %.64s", a.config.Log.ID, expected))
+		return
+	}
 	if epoch := a.config.Log.GetEpoch(); epoch > genesis.Epoch {
 		response.Header().Set(rpc.EpochHeader, strconv.FormatUint(epoch, 10))
 	}
