@@ -11,6 +11,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
@@ -56,9 +57,9 @@ func (s *service) ReadBallots(ctx context.Context, request *pb.ReadBallotsReques
 // selectServedBallots returns no ballot if an attempt has redacted evidence, whose fingerprints it holds.
 // Omitting only that ballot would change the positions of the later attempts.
 func (b *Backend) selectServedBallots(block *pb.Block) (served []*pb.SignedBallot) {
-	redactions := b.Store.GetRedactions()
 	isRedacted := func(attempt *pb.Attempt) bool {
-		return redactions.FindBundle(attempt.GetSignedProposal().GetProposal().GetManifestDigest()) != nil
+		manifestDigest := attempt.GetSignedProposal().GetProposal().GetManifestDigest()
+		return b.isWithheld(func(r *storage.Redactions) bool { return r.FindBundle(manifestDigest) != nil })
 	}
 	ballots, _ := ballot.DecodePayload(block.GetPayload()) // A malformed payload has no ballots.
 	for _, signed := range ballots {

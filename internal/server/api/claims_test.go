@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
@@ -70,7 +71,9 @@ func TestLyingValidatorCannotPassAWithdrawnClaim(t *testing.T) {
 		},
 	} {
 		honest := connectAs(t, genesistest.ClientName, c.endpoints[0])
-		server := httptest.NewUnstartedServer(connect.NewUnaryHandlerSimple(declogv1connect.DecisionServiceSubmitClaimProcedure,
+		handlers := http.NewServeMux()
+		handlers.Handle(declogv1connect.DecisionServiceProveConsistencyProcedure, connect.NewUnaryHandlerSimple(declogv1connect.DecisionServiceProveConsistencyProcedure, honest.ProveConsistency))
+		handlers.Handle(declogv1connect.DecisionServiceSubmitClaimProcedure, connect.NewUnaryHandlerSimple(declogv1connect.DecisionServiceSubmitClaimProcedure,
 			func(_ context.Context, request *pb.SubmitClaimRequest) (*pb.SubmitClaimResponse, error) {
 				response, err := honest.SubmitClaim(c.ctx, request)
 				if err == nil {
@@ -78,6 +81,7 @@ func TestLyingValidatorCannotPassAWithdrawnClaim(t *testing.T) {
 				}
 				return response, err
 			}))
+		server := httptest.NewUnstartedServer(handlers)
 		identityConfig := require.Value(identity.NewClientConfig(c.ValidatorKeys[0], nil))
 		server.TLS, server.EnableHTTP2 = &tls.Config{Certificates: identityConfig.Certificates}, true
 		server.StartTLS()

@@ -26,7 +26,7 @@ func (s *service) GetRationale(ctx context.Context, request *pb.GetRationaleRequ
 		return nil, err
 	}
 	ownText, ownErr := backend.Store.GetRationale(digest)
-	hasRedaction := len(backend.Replica.GetGovernance().RedactedItems)+len(backend.Store.GetRedactions().ListBundles()) > 0
+	hasRedaction := len(backend.Replica.GetGovernance().RedactedItems) > 0 || backend.isWithheld(func(r *storage.Redactions) bool { return len(r.ListBundles()) > 0 })
 	switch {
 	case request.Index != nil:
 	case ownErr == nil && !hasRedaction:

@@ -31,6 +31,9 @@ type ArchiveConfig struct {
 	ScrubIntervalSeconds uint32 `toml:"scrub_interval_seconds,omitempty"`
 	ScrubBytesPerSecond  uint64 `toml:"scrub_bytes_per_second,omitempty"`
 	RepairBytesPerSecond uint64 `toml:"repair_bytes_per_second,omitempty"`
+	// IgnoreUnconfirmedRedactions is off because the only current anchor may be a peer's. Set it if a lying peer hides evidence of a
+	// read-only backup. See journal/bugs/oa8-backup-serves-redacted-item.md.
+	IgnoreUnconfirmedRedactions bool `toml:"ignore_unconfirmed_redactions,omitempty"`
 }
 
 func (c *ArchiveConfig) resolvePaths(baseDirectory string) {
@@ -48,7 +51,7 @@ func (c *ArchiveConfig) resolvePaths(baseDirectory string) {
 func (c *ArchiveConfig) getOptions() archive.Options {
 	return archive.Options{
 		ScrubInterval: time.Duration(c.ScrubIntervalSeconds) * time.Second, ScrubRate: c.ScrubBytesPerSecond, RepairRate: c.RepairBytesPerSecond,
-		RepairCoreCount: runtime.GOMAXPROCS(0) / 4,
+		RepairCoreCount: runtime.GOMAXPROCS(0) / 4, IgnoresUnconfirmedRedactions: c.IgnoreUnconfirmedRedactions,
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -161,6 +162,33 @@ func TestDamagedAnchorDeletesNothingFromABackup(t *testing.T) {
 					t.Fatalf("%s: after a flip of bit %d, first_retained_index of validator %d is %d, expected %d", name, bit, index, actual, expected)
 				}
 			}
+		}
+	}
+}
+
+func TestBackupWithholdsWhatOnePeerRedactsWithoutStoringIt(t *testing.T) {
+	t.Parallel()
+	for _, isIgnored := range []bool{false, true} {
+		v, item := newVirtualCluster(newSealedCluster(t, 4, 20)), &pb.Item{Digest: []byte("redacted")}
+		v.cluster.fixture.Log.ByzantineCount = 1
+		for index, service := range v.services {
+			anchor := &pb.ArchiveAnchor{}
+			if index == 3 {
+				anchor.Redactions = &pb.RedactionList{ItemDigests: [][]byte{item.GetDigest()}}
+			}
+			require.NoError(t, service.env.Bucket.Put(service.env.FormatSealedAnchorKey(), format.EncodeAnchor(anchor)))
+		}
+		service, isWithheldAtLoad := v.services[0], isIgnored
+		service.env.IgnoresUnconfirmedRedactions = isIgnored
+		v.silentPeers.Add(3) // It answers after the own anchor is read.
+		service.LoadLaterAnchor(1, func() {
+			isWithheldAtLoad = slices.ContainsFunc(service.ListPeerRedactions(), func(r *storage.Redactions) bool { return r.ContainsItem(item) })
+		})
+		v.runFor(500 * time.Millisecond)
+		v.silentPeers.Remove(3)
+		v.runFor(time.Minute)
+		if isStored := service.env.Store.GetRedactions().ContainsItem(item); isWithheldAtLoad == isIgnored || isStored {
+			t.Errorf("with isIgnored = %t, the item is withheld from the start: %t, and its redaction is stored: %t", isIgnored, isWithheldAtLoad, isStored)
 		}
 	}
 }

@@ -20,7 +20,7 @@ func (s *Service) GetLaterSealedSize() uint64 {
 
 // LoadLaterAnchor makes a read-only replica with logSize entries apply the redactions and deletions that its object store records,
 // or those of more than f peers. It reports whether the replica may serve. Otherwise the first call's onLoad runs then:
-// once its own anchor is read, or without one after peerAnchorTimeout, and at most after FetchTimeout. Later answers still apply.
+// once its own anchor is read and all peers have answered or peerAnchorTimeout has passed, and at most after FetchTimeout. Later answers still apply.
 func (s *Service) LoadLaterAnchor(logSize uint64, onLoad func()) bool {
 	later := &s.env.LaterAnchor
 	if !later.IsLoadStarted {
@@ -28,6 +28,14 @@ func (s *Service) LoadLaterAnchor(logSize uint64, onLoad func()) bool {
 		read.StartAnchorLoad(s.fetcher, s.retention, logSize, onLoad)
 	}
 	return later.IsLoadFinished
+}
+
+// ListPeerRedactions returns the redactions of each peer that has answered LoadLaterAnchor. It is safe for concurrent use.
+func (s *Service) ListPeerRedactions() []*storage.Redactions {
+	if lists := s.env.LaterAnchor.PeerRedactions.Load(); lists != nil {
+		return *lists
+	}
+	return nil
 }
 
 // FindOldRationale searches this validator's parts of the segments. It blocks, and is safe for concurrent use.

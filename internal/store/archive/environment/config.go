@@ -22,6 +22,8 @@ type Options struct {
 	RepairRate uint64
 	// RepairCoreCount is the number of jobs that decode for rebuilds at once. The default is 1.
 	RepairCoreCount int
+	// IgnoresUnconfirmedRedactions makes a read-only validator serve what only f or fewer peers report as redacted.
+	IgnoresUnconfirmedRedactions bool
 }
 
 // Config holds the dependencies of a Service.

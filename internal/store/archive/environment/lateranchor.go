@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -17,6 +18,8 @@ type laterAnchor struct {
 	Catalog atomic.Pointer[format.Catalog]
 	// FirstIndex is the first entry that catalog retains, and at most the backup's log size.
 	FirstIndex atomic.Uint64
+	// PeerRedactions holds those of each peer's anchor. They are never stored, because one peer may lie.
+	PeerRedactions atomic.Pointer[[]*storage.Redactions]
 	// The remaining fields are confined to the loop.
 	IsLoadStarted, IsLoadFinished bool
 }

@@ -11,12 +11,13 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// peerAnchorTimeout is the time for which a read-only replica without an anchor waits for those of its peers.
+// peerAnchorTimeout is the time for which a read-only replica waits for the anchors of its peers, any of which may have a later redaction.
 const peerAnchorTimeout = 2500 * time.Millisecond
 
 // anchorLoader implements Service.LoadLaterAnchor.
@@ -30,8 +31,9 @@ type anchorLoader struct {
 	answered validatorset.Set
 	// anchors holds those of the peers, and an own one without a checksum. checkedAnchors holds those with a checksum.
 	anchors, checkedAnchors []*pb.ArchiveAnchor
-	// needsPeers is set if the own anchor is absent, unreadable or without a checksum.
-	needsPeers bool
+	// hasTriedOwnAnchor is set once the first read of the own anchor has ended.
+	hasTriedOwnAnchor bool
+	peerRedactions    []*storage.Redactions
 }
 
 func StartAnchorLoad(fetcher *Fetcher, retention *RetentionScanner, logSize uint64, onLoad func()) {
@@ -49,7 +51,7 @@ func (l *anchorLoader) finishLoad() {
 }
 
 func (l *anchorLoader) finishIfAllAnswered() {
-	if l.needsPeers && l.answered.Count() == l.env.Log.Committee.GetSize()-1 {
+	if l.hasTriedOwnAnchor && l.answered.Count() == l.env.Log.Committee.GetSize()-1 {
 		l.finishLoad()
 	}
 }
@@ -62,17 +64,16 @@ func (l *anchorLoader) readOwnAnchor() {
 		if err == nil {
 			if l.env.Store.AdoptRedactionList(anchor.GetRedactions()); hasChecksum {
 				l.adoptCatalog(anchor.GetCatalog())
-				l.finishLoad()
-				return
+			} else {
+				l.anchors = append(l.anchors, anchor)
+				l.adoptConfirmed()
 			}
-			l.anchors = append(l.anchors, anchor)
-			l.adoptConfirmed()
 		} else if !errors.Is(err, fs.ErrNotExist) {
-			if l.env.Scheduler.RunAfter(environment.MaxProbeInterval, l.readOwnAnchor); !l.needsPeers {
+			if l.env.Scheduler.RunAfter(environment.MaxProbeInterval, l.readOwnAnchor); !l.hasTriedOwnAnchor {
 				l.env.Logger.Warn("only peers can report redactions and deletions after the backup, because the anchor is unreadable", "error", err)
 			}
 		}
-		l.needsPeers = true
+		l.hasTriedOwnAnchor = true
 		l.env.Scheduler.RunAfter(peerAnchorTimeout, l.finishLoad)
 		l.finishIfAllAnswered()
 	})
@@ -99,6 +100,10 @@ func (l *anchorLoader) handleAnswer(peer int, response *pb.SegmentReadResponse) 
 	if anchor, hasChecksum, err := format.DecodeAnchor(response.GetData()); err == nil {
 		if l.anchors = append(l.anchors, anchor); hasChecksum {
 			l.checkedAnchors = append(l.checkedAnchors, anchor)
+		}
+		if !l.env.IgnoresUnconfirmedRedactions {
+			l.peerRedactions = append(l.peerRedactions, storage.NewRedactions(anchor.GetRedactions()))
+			l.env.LaterAnchor.PeerRedactions.Store(new(l.peerRedactions))
 		}
 		l.adoptConfirmed()
 	}

@@ -27,6 +27,8 @@ type unitCaches struct {
 	Entries *lru.Cache[format.RunKey, *format.EntryStripe]
 	blocks  *lru.Cache[format.RunKey, *pb.BlockList]
 	filters *lru.Cache[format.RunKey, *pb.StripeFilters]
+	// identities holds the results of IdentifyBundle by entry index.
+	identities *lru.Cache[uint64, *pb.RedactedBundle]
 }
 
 func NewCache[T any](size int) *lru.Cache[format.RunKey, T] {
@@ -35,8 +37,10 @@ func NewCache[T any](size int) *lru.Cache[format.RunKey, T] {
 }
 
 func newUnitCaches() unitCaches {
+	identities, _ := lru.New[uint64, *pb.RedactedBundle](cachedIdentityCount) // It fails only if the size is not positive.
 	return unitCaches{
-		Headers: NewCache[*pb.SegmentHeader](cachedHeaderCount), Entries: NewCache[*format.EntryStripe](CachedStripeCount),
+		identities: identities,
+		Headers:    NewCache[*pb.SegmentHeader](cachedHeaderCount), Entries: NewCache[*format.EntryStripe](CachedStripeCount),
 		blocks: NewCache[*pb.BlockList](CachedStripeCount), filters: NewCache[*pb.StripeFilters](CachedStripeCount),
 	}
 }
