@@ -18,6 +18,8 @@ import (
 const (
 	surveyTimeout  = 3 * time.Second
 	surveyInterval = 250 * time.Millisecond
+	// maxReportAge is the time for which a report of a complete history counts, because under load each validator lacks a recent shard at times.
+	maxReportAge = 10 * time.Second
 )
 
 // Survey is the validators' own, unverified accounts of their state.
@@ -129,17 +131,36 @@ func (s Survey) ListNames(validators validatorset.Set) (names []string) {
 	return names
 }
 
+// completenessReports holds the time of each validator's latest report of a complete history in epoch.
+type completenessReports struct {
+	epoch      *genesis.Log
+	reportedAt []time.Time
+}
+
+// addSurvey returns the validators without a recent report. One that is unreachable or not ready may have lost its data, so its report is void.
+func (r *completenessReports) addSurvey(survey Survey, now time.Time) (incomplete validatorset.Set) {
+	if survey.Epoch != r.epoch {
+		r.epoch, r.reportedAt = survey.Epoch, make([]time.Time, len(survey.Statuses))
+	}
+	for index, status := range survey.Statuses {
+		if !status.GetReady() {
+			r.reportedAt[index] = time.Time{}
+		} else if status.GetHistoryComplete() {
+			r.reportedAt[index] = now
+		}
+		if now.Sub(r.reportedAt[index]) > maxReportAge {
+			incomplete.Add(index)
+		}
+	}
+	return incomplete
+}
+
 // surveyUntil repeats the survey until findObstacle returns nil, or returns its last error when ctx ends.
-// A validator counts as complete from its first such report in an epoch, because under load each lacks a recent shard at times.
 func (c *Client) surveyUntil(ctx context.Context, findObstacle func(survey Survey, incomplete validatorset.Set) error) error {
-	var epoch *genesis.Log
-	var incomplete validatorset.Set
+	var reports completenessReports
 	for minGracePeriod := survey.MinGracePeriod; ; minGracePeriod = surveyTimeout {
 		survey := c.collectSurvey(ctx, minGracePeriod)
-		if survey.Epoch != epoch {
-			epoch, incomplete = survey.Epoch, survey.FindIncomplete()
-		}
-		incomplete = incomplete.Intersect(survey.FindIncomplete())
+		incomplete := reports.addSurvey(survey, time.Now())
 		err := findObstacle(survey, incomplete)
 		if err == nil {
 			return nil

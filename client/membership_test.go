@@ -71,3 +71,22 @@ func TestUnverifiedValidatorsCountAsDepartingInAChange(t *testing.T) {
 		}
 	}
 }
+
+func TestReportOfACompleteHistoryExpiresAndEndsWithAFailure(t *testing.T) {
+	complete, lagging := &pb.GetStatusResponse{Ready: true, HistoryComplete: true}, &pb.GetStatusResponse{Ready: true}
+	var reports completenessReports
+	start := time.Now()
+	for _, step := range []struct {
+		status     *pb.GetStatusResponse
+		elapsed    time.Duration
+		isComplete bool
+	}{
+		{lagging, 0, false}, {complete, 0, true}, {lagging, maxReportAge, true}, {lagging, maxReportAge + time.Second, false},
+		{complete, time.Minute, true}, {nil, time.Minute, false}, {lagging, time.Minute, false},
+		{complete, time.Minute, true}, {&pb.GetStatusResponse{}, time.Minute, false},
+	} {
+		if incomplete := reports.addSurvey(Survey{Epoch: getFixture().Log, Statuses: []*pb.GetStatusResponse{step.status}}, start.Add(step.elapsed)); incomplete.IsEmpty() != step.isComplete {
+			t.Errorf("the validator counts as complete: %t, expected %+v", incomplete.IsEmpty(), step)
+		}
+	}
+}

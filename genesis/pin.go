@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/rogpeppe/go-internal/lockedfile"
 	"google.golang.org/protobuf/proto"
@@ -16,6 +17,9 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
+
+// pinLockTimeout keeps a paused process from stopping the others that share its pin.
+const pinLockTimeout = 5 * time.Second
 
 // Pin is the size and root of the largest checkpoint that the users of an EpochStore have accepted. It is safe for concurrent use, also by several processes.
 //
@@ -96,5 +100,26 @@ func (p *Pin) lockFile() (unlock func(), err error) {
 	if err := durable.CreateDirectory(filepath.Dir(p.path), 0o755); err != nil {
 		return nil, err
 	}
-	return lockedfile.MutexAt(p.path + ".lock").Lock()
+	type result struct {
+		unlock func()
+		err    error
+	}
+	results, abandoned := make(chan result), make(chan struct{})
+	go func() {
+		unlock, err := lockedfile.MutexAt(p.path + ".lock").Lock()
+		select {
+		case results <- result{unlock, err}:
+		case <-abandoned:
+			if err == nil {
+				unlock()
+			}
+		}
+	}()
+	select {
+	case locked := <-results:
+		return locked.unlock, locked.err
+	case <-time.After(pinLockTimeout):
+		close(abandoned)
+		return nil, fmt.Errorf("another process has held %s.lock for %v", p.path, pinLockTimeout)
+	}
 }

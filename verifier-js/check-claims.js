@@ -24,6 +24,8 @@ await assert.rejects(client.recordResult({claimId: 'job-1', indexes: [commit.ind
 const readClock = Date.now;
 Date.now = () => readClock() + 30 * 24 * 3600_000;
 await assert.rejects(client.claimChanges([commit], gateOptions), {code: 'expired'});
+Date.now = () => readClock() - 24 * 3600_000;
+await assert.rejects(client.claimChanges([commit], gateOptions), {code: 'clock_skew'});
 Date.now = readClock;
 
 // Exactly one of several concurrent claims passes.

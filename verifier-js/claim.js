@@ -30,8 +30,9 @@ export class GateError extends Error {
  * @param {import('./proposal.js').Request['change']} change
  * @param {GateOptions} options
  * @param {number} nowMs
+ * @param {number} notBeforeMs the time of the decision, less the tolerated clock skew
  */
-export function checkAuthorization({index, outcome, change: decidedChange, simulation, executeByMs}, change, options, nowMs) {
+export function checkAuthorization({index, outcome, change: decidedChange, simulation, executeByMs}, change, options, nowMs, notBeforeMs) {
   if (!hashMessage('change', 'Change', buildChange(change)).equals(hashMessage('change', 'Change', decidedChange))) {
     throw new GateError('other_change', `entry ${index} concerns another change: ${decidedChange.action} on ${decidedChange.resource} with ${decidedChange.content}`);
   }
@@ -41,6 +42,7 @@ export function checkAuthorization({index, outcome, change: decidedChange, simul
   if (JSON.parse(decidedChange.content).terraform?.plan !== undefined) throw new GateError('partial_plan', `entry ${index} belongs to a Terraform plan, which only declog gate can claim`);
   if (executeByMs === 0) throw new GateError('retired_epoch', `a retired committee signed the receipt of entry ${index}; submit the same request again for a current one`);
   if (nowMs > executeByMs) throw new GateError('expired', `entry ${index} had to be applied by ${new Date(executeByMs).toISOString()}`);
+  if (nowMs < notBeforeMs) throw new GateError('clock_skew', `entry ${index} is dated too far after the local time ${new Date(nowMs).toISOString()}`);
 }
 
 /**

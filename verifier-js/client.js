@@ -102,7 +102,8 @@ export class Client {
     requireCondition(authorizations.length > 0, 'authorizations is empty');
     const checkAuthorizations = (/** @type {number} */ nowMs) => authorizations.map(({change, receipt}) => {
       const decision = verifyReceipt(this.#options.genesis, receipt, this.knownEpochs);
-      checkAuthorization(decision, change, options, nowMs);
+      const notBeforeMs = decodeMessage('Certificate', receipt).entry.ledger_time_ms - this.#getParameters().max_proposal_lifetime_ms / 2n;
+      checkAuthorization(decision, change, options, nowMs, Number(notBeforeMs));
       return decision.index;
     });
     const holder = {claimId: options.claimId ?? randomUUID(), indexes: checkAuthorizations(Date.now())};

@@ -25,6 +25,7 @@ type recoverCommand struct {
 	*console.Application
 	genesisPath, outputDirectory string
 	firstIndex, lastIndex        uint64
+	ignoresUnconfirmedRedactions bool
 }
 
 func NewRecoverCommand(app *console.Application) *cobra.Command {
@@ -52,6 +53,7 @@ The rationales of the votes are written to DIR/rationales.`,
 	flags.StringVar(&r.outputDirectory, "output", "", "`DIR` for the certificates")
 	flags.Uint64Var(&r.firstIndex, "from", 0, "first `INDEX` (default: the first retained entry)")
 	flags.Uint64Var(&r.lastIndex, "to", 0, "last `INDEX` (default: the last archived entry)")
+	flags.BoolVar(&r.ignoresUnconfirmedRedactions, "ignore-unconfirmed-redactions", false, "write evidence that at most f stores record as redacted")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("genesis"), command.MarkFlagRequired("output")))
 	return command
 }
@@ -87,15 +89,15 @@ func (r *recoverCommand) recoverEntries(ctx context.Context, verifier *verify.Ve
 	}
 	archivedFirst, archivedEnd := offline.GetIndexRange()
 	first := max(archivedFirst, r.firstIndex)
-	var endErr error
+	rangeErr := offline.CheckStart(r.firstIndex)
 	if r.lastIndex >= archivedEnd {
-		endErr = offline.CheckEnd()
+		rangeErr = errors.Join(rangeErr, offline.CheckEnd())
 	}
 	if first >= archivedEnd || first > r.lastIndex {
-		return errors.Join(fmt.Errorf("no entry is selected: the archive has %d entries from index %d", archivedEnd-archivedFirst, archivedFirst), endErr)
+		return errors.Join(fmt.Errorf("no entry is selected: the archive has %d entries from index %d", archivedEnd-archivedFirst, archivedFirst), rangeErr)
 	}
 	end, bar := min(archivedEnd-1, r.lastIndex)+1, r.NewProgressBar("entries")
-	source := &recovery.Source{Archive: offline, Verifier: verifier}
+	source := &recovery.Source{Archive: offline, Verifier: verifier, IgnoresUnconfirmedRedactions: r.ignoresUnconfirmedRedactions}
 	report, err := source.WriteCertificates(ctx, r.outputDirectory, first, end, func(index uint64) { bar.ShowCount(index-first, end-first) })
 	if bar.Clear(); err == nil {
 		err = r.printReport(report)
@@ -103,7 +105,7 @@ func (r *recoverCommand) recoverEntries(ctx context.Context, verifier *verify.Ve
 	if err == nil && len(report.Failures) > 0 {
 		err = fmt.Errorf("%d entries have no full certificate", len(report.Failures))
 	}
-	return errors.Join(err, endErr)
+	return errors.Join(err, rangeErr)
 }
 
 func (r *recoverCommand) printReport(report *recovery.Report) error {

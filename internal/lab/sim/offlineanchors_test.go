@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
@@ -53,5 +55,43 @@ func TestFlippedBitOfAnAnchorOmitsNoEntry(t *testing.T) {
 			})
 		}
 		checkFlips()
+	})
+}
+
+func TestRecoveryFromAStoreThatMissedADeletionNamesTheOmittedEntries(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, byzantineCount: 1, retention: offlineRetention})
+		s.sealEntries(1)
+		expiringNames := s.collectShardNames()
+		s.runFor(offlineRetention / 2)
+		sealedSize := s.sealEntries(20)
+		stale := copyObjectStore(s.nodes[3])
+		s.startSteadyLoad(archiveLoadInterval)
+		s.runUntilPruned(expiringNames)
+		opened := s.openArchive([]archive.Bucket{s.nodes[0].getObjectDirectory(), stale}).Archive
+		first, end := opened.GetIndexRange()
+		if _, err := opened.GetReceipt(sealedSize - 1); first == 0 || end < sealedSize || err != nil {
+			s.failf("the range is [%d, %d) and its last entry has error %v, expected the retained entries below %d", first, end, err, sealedSize)
+		}
+		require.ErrorContains(t, opened.CheckStart(0), "from index 0 to")
+		require.NoError(t, opened.CheckStart(first))
+		require.NoError(t, s.openArchive(listBuckets(s.nodes)).Archive.CheckStart(0))
+	})
+}
+
+func TestRecoveryWithholdsEvidenceThatOneStoreRecordsAsRedacted(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, byzantineCount: 1, retention: longRetention, hasLongSegments: true})
+		leaked := s.decideLeak()
+		s.sealEntries(1)
+		stale := copyObjectStore(s.nodes[3])
+		leaked.redactBundle()
+		source := s.openArchive([]archive.Bucket{s.nodes[0].getObjectDirectory(), stale})
+		for _, source.IgnoresUnconfirmedRedactions = range []bool{false, true} {
+			certificate, err := source.RecoverEntry(leaked.receipt.GetEntry().GetIndex())
+			if isIgnored := source.IgnoresUnconfirmedRedactions; certificate == nil || (certificate.GetEvidence() != nil) != isIgnored || (err == nil) != isIgnored || errors.Is(err, client.ErrRedacted) {
+				s.failf("with isIgnored = %t, the certificate has evidence: %t, and the error is %v", isIgnored, certificate.GetEvidence() != nil, err)
+			}
+		}
 	})
 }

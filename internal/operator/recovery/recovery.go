@@ -31,10 +31,15 @@ import (
 // entriesPerDirectory bounds the files in one directory of the output.
 const entriesPerDirectory = 10_000
 
+// errUnconfirmedRedaction is a failure and no client.ErrRedacted, because a lying store must not hide evidence silently.
+var errUnconfirmedRedaction = errors.New("its evidence is redacted according to at most f object stores; add a current store, or --ignore-unconfirmed-redactions if those lie")
+
 // Source builds certificates. It is safe for concurrent use.
 type Source struct {
 	Archive  *offline.Archive
 	Verifier *verify.Verifier
+	// IgnoresUnconfirmedRedactions recovers the evidence that at most f object stores record as redacted.
+	IgnoresUnconfirmedRedactions bool
 
 	configurations sync.Map // from the index of the installing entry to *genesis.Log
 }
@@ -88,18 +93,28 @@ func (s *Source) readBundle(entry *pb.Entry) (*bundle.Bundle, error) {
 	return evidence.UnpackBundle(packed, governance.IdentifyBundle(entry).GetManifestDigest(), maxBundleBytes)
 }
 
+func (s *Source) checkNotRedacted(hasRedaction func(*storage.Redactions) bool) error {
+	switch {
+	case s.Archive.IsRedacted(hasRedaction):
+		return client.ErrRedacted
+	case !s.IgnoresUnconfirmedRedactions && s.Archive.MayBeRedacted(hasRedaction):
+		return errUnconfirmedRedaction
+	}
+	return nil
+}
+
 func (s *Source) completeCertificate(log *genesis.Log, certificate *pb.Certificate) error {
 	entry := certificate.GetEntry()
 	manifestDigest := governance.IdentifyBundle(entry).GetManifestDigest()
-	if s.Archive.IsRedacted(func(r *storage.Redactions) bool { return r.FindBundle(manifestDigest) != nil }) {
-		return client.ErrRedacted
+	if err := s.checkNotRedacted(func(r *storage.Redactions) bool { return r.FindBundle(manifestDigest) != nil }); err != nil {
+		return err
 	}
 	restored, err := s.readBundle(entry)
 	if err != nil {
 		return err
 	}
-	if s.Archive.IsRedacted(func(r *storage.Redactions) bool { return r.ContainsAnyItem(restored.Manifest) }) {
-		return client.ErrRedacted
+	if err := s.checkNotRedacted(func(r *storage.Redactions) bool { return r.ContainsAnyItem(restored.Manifest) }); err != nil {
+		return err
 	}
 	certificate.Evidence = restored.GetEvidence()
 	log.AttachExcerpt(certificate)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
@@ -85,7 +87,9 @@ func TestSuccessorConvertsTheRationalesThatOnlyADepartedValidatorHas(t *testing.
 func TestRationalesThatWereConvertedBeforeTheDepartureAreNotFetched(t *testing.T) {
 	t.Parallel()
 	c := newConversion(t)
-	c.connectDeparted(c.replaceVoter(&pb.ArchiveProgress{ConvertedEntries: &pb.IndexRange{End: uint64(len(c.entries))}}))
+	c.advanceFor(30 * time.Second)
+	clear(c.queuedCounts)
+	c.connectDeparted(c.replaceVoter(c.services[0].GetProgress()))
 	if c.checkDeparture(true); len(c.queuedCounts) > 0 {
 		t.Errorf("the queued texts by entry are %v, expected none", c.queuedCounts)
 	}
@@ -105,5 +109,28 @@ func TestOnlyTheSuccessorReadsTheRationalesOfADepartedValidator(t *testing.T) {
 		if c.runFor(time.Second); (text != nil) != test.isServed {
 			t.Errorf("peer %d serves peer %d the text %q, expected one: %t", test.server.env.Self, test.peer, text, test.isServed)
 		}
+	}
+}
+
+func TestConversionIsRepeatedWhenTheObjectStoreReturns(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{true, false} {
+		c := newConversion(t)
+		c.eraseHotWindow()
+		env := c.services[0].env
+		for number, packed := range c.parts {
+			require.NoError(t, env.Bucket.Put(format.FormatRationaleKey(env.Log.ID, number, 0, env.FormatOwnSuffix()), packed))
+		}
+		mounted := env.Bucket
+		env.Bucket = storage.NewObjectDirectory(vfs.NewMem(), "/mount-point")
+		if c.advanceFor(30 * time.Second); len(c.queuedCounts) > 0 {
+			t.Fatalf("the empty object store has the texts %v", c.queuedCounts)
+		}
+		if env.Bucket = mounted; restarts {
+			c.restartServices((*Service).GetProgress)
+		}
+		c.checkQueuedOnce(c.sealedIndexes)
+		c.restartServices((*Service).GetProgress)
+		c.checkQueuedOnce(c.sealedIndexes)
 	}
 }

@@ -176,8 +176,10 @@ type ArchiveProgress struct {
 	ListsAdoptedSegments bool `protobuf:"varint,42,opt,name=lists_adopted_segments,json=listsAdoptedSegments,proto3" json:"lists_adopted_segments,omitempty"`
 	// The departed validators whose rationales from before protocol version 4 this validator has made durable.
 	ConvertedDepartures []string `protobuf:"bytes,43,rep,name=converted_departures,json=convertedDepartures,proto3" json:"converted_departures,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The content of the marker in the object store from which converted_entries were read.
+	ConversionMarker []byte `protobuf:"bytes,44,opt,name=conversion_marker,json=conversionMarker,proto3" json:"conversion_marker,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ArchiveProgress) Reset() {
@@ -322,6 +324,13 @@ func (x *ArchiveProgress) GetConvertedDepartures() []string {
 	return nil
 }
 
+func (x *ArchiveProgress) GetConversionMarker() []byte {
+	if x != nil {
+		return x.ConversionMarker
+	}
+	return nil
+}
+
 // RetentionScan is the state of the search for expired entries whose configuration or ballots retention has deleted.
 type RetentionScan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -398,7 +407,7 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\x85\a\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xb2\a\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x03(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
@@ -415,7 +424,8 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\x10damaged_segments\x18( \x03(\v2\x15.declog.v1.IndexRangeR\x0fdamagedSegments\x12@\n" +
 	"\x10adopted_segments\x18) \x03(\v2\x15.declog.v1.IndexRangeR\x0fadoptedSegments\x124\n" +
 	"\x16lists_adopted_segments\x18* \x01(\bR\x14listsAdoptedSegments\x121\n" +
-	"\x14converted_departures\x18+ \x03(\tR\x13convertedDeparturesJ\x04\b\n" +
+	"\x14converted_departures\x18+ \x03(\tR\x13convertedDepartures\x12+\n" +
+	"\x11conversion_marker\x18, \x01(\fR\x10conversionMarkerJ\x04\b\n" +
 	"\x10\x14J\x04\b\x15\x10\x18J\x04\b\x19\x10\x1cJ\x04\b\x1d\x10\x1e\"\x92\x01\n" +
 	"\rRetentionScan\x120\n" +
 	"\x14catalog_first_number\x18\x01 \x01(\x04R\x12catalogFirstNumber\x120\n" +

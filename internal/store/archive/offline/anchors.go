@@ -169,11 +169,30 @@ func (v anchorVotes) findConfirmedMax(getValue func(format.Catalog) uint64) (hig
 	return highest
 }
 
+func getFirstNumber(catalog format.Catalog) uint64 {
+	number, _ := catalog.GetFirstRetained()
+	return number
+}
+
+func getFirstIndex(catalog format.Catalog) uint64 {
+	_, index := catalog.GetFirstRetained()
+	return index
+}
+
+// listFirstNumbers returns the confirmed first retained segment, and then in ascending order the later ones that any anchor has.
+func (v anchorVotes) listFirstNumbers() []uint64 {
+	numbers := []uint64{v.findConfirmedMax(getFirstNumber)}
+	for _, set := range v.sets {
+		for _, anchor := range set.Anchors {
+			numbers = append(numbers, max(numbers[0], getFirstNumber(anchor.GetCatalog())))
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(numbers)))
+}
+
 // listCandidates returns the anchors whose catalog is confirmed, or else the others. They are sorted latest first,
-// and lack the segments that retention has deleted.
-func (v anchorVotes) listCandidates(isConfirmed bool) (candidates []*pb.ArchiveAnchor) {
-	getFirstNumber := func(catalog format.Catalog) uint64 { number, _ := catalog.GetFirstRetained(); return number }
-	firstNumber := v.findConfirmedMax(getFirstNumber)
+// and lack the segments below firstNumber.
+func (v anchorVotes) listCandidates(firstNumber uint64, isConfirmed bool) (candidates []*pb.ArchiveAnchor) {
 	for _, set := range v.sets {
 		for _, stored := range set.Anchors {
 			anchor := proto.CloneOf(stored.ArchiveAnchor)
@@ -235,6 +254,15 @@ func (o *Archive) hasTrailer(store *OfflineStore, segment *pb.Segment) bool {
 		}
 	}
 	return false
+}
+
+// CheckStart returns an error if GetIndexRange omits an entry from firstIndex on whose deletion too few object stores record.
+func (o *Archive) CheckStart(firstIndex uint64) error {
+	firstIndex = max(firstIndex, o.votes.findConfirmedMax(getFirstIndex))
+	if archivedFirst, _ := o.GetIndexRange(); firstIndex < archivedFirst {
+		return fmt.Errorf("the entries from index %d to %d are not recovered: too few of these object stores have their shards, or record that retention has deleted them", firstIndex, archivedFirst-1)
+	}
+	return nil
 }
 
 // CheckEnd returns an error if more than f object stores show a segment after GetIndexRange that may have been sealed.

@@ -82,16 +82,18 @@ func selectAnchor(verifier *verify.Verifier, stores []*OfflineStore, sets []anch
 	log := verifier.GetLatestEpoch()
 	votes := anchorVotes{sets, log.ByzantineCount}
 	err := fmt.Errorf("fewer than %d object stores have the same anchor of log %s", log.ByzantineCount+1, log.ID)
-	for _, isConfirmed := range []bool{true, false} {
-		for _, anchor := range votes.listCandidates(isConfirmed) {
-			env := &environment.Environment{Config: environment.Config{Log: log}}
-			env.Catalog.Store(new(format.Catalog(anchor.GetCatalog())))
-			o := &Archive{readers: read.NewFactory(env, nil), stores: stores, anchor: anchor, votes: votes}
-			if !isConfirmed && !o.isConfirmedByTrailers() {
-				continue
-			}
-			if err = o.verifyAnchor(verifier); err == nil {
-				return o, nil
+	for _, firstNumber := range votes.listFirstNumbers() { // A store that has missed a deletion confirms only the later segments.
+		for _, isConfirmed := range []bool{true, false} {
+			for _, anchor := range votes.listCandidates(firstNumber, isConfirmed) {
+				env := &environment.Environment{Config: environment.Config{Log: log}}
+				env.Catalog.Store(new(format.Catalog(anchor.GetCatalog())))
+				o := &Archive{readers: read.NewFactory(env, nil), stores: stores, anchor: anchor, votes: votes}
+				if !isConfirmed && !o.isConfirmedByTrailers() {
+					continue
+				}
+				if err = o.verifyAnchor(verifier); err == nil {
+					return o, nil
+				}
 			}
 		}
 	}
@@ -122,6 +124,11 @@ func (o *Archive) GetIndexRange() (first, end uint64) {
 // IsRedacted reports whether hasRedaction holds for the redactions of more than f object stores.
 func (o *Archive) IsRedacted(hasRedaction func(*storage.Redactions) bool) bool {
 	return o.votes.isConfirmed(func(set anchorSet) bool { return slices.ContainsFunc(set.redactions, hasRedaction) })
+}
+
+// MayBeRedacted is IsRedacted for any one object store, which may be the only current one, or lie.
+func (o *Archive) MayBeRedacted(hasRedaction func(*storage.Redactions) bool) bool {
+	return slices.ContainsFunc(o.votes.sets, func(set anchorSet) bool { return slices.ContainsFunc(set.redactions, hasRedaction) })
 }
 
 // GetReceipt is Reader.GetReceipt under the anchor's checkpoint.

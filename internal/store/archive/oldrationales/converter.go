@@ -1,7 +1,9 @@
 package oldrationales
 
 import (
+	"cmp"
 	"errors"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -28,7 +30,7 @@ const (
 // Converter queues the rationales in this validator's custody that a release before protocol version 4 stored,
 // so that they are dispersed like new ones. It takes the newest entries first, because only the hot window has their texts.
 //
-// converted is saved with a snapshot, which syncs the queue. Its loss, or a new predecessor, repeats the conversion.
+// converted is saved with a snapshot, which syncs the queue. Its loss, a new predecessor or another object store repeats the conversion.
 type Converter struct {
 	*Store
 	losses  *repair.LossDetector
@@ -44,6 +46,9 @@ type Converter struct {
 	failure                  environment.FailureTracker
 	// departedPeer, if not nil, is the only source of texts.
 	departedPeer *int
+	// markerID is nil until the object store has the marker of this conversion. markerDueAt is the time of its next check.
+	markerID    []byte
+	markerDueAt time.Duration
 }
 
 // oldSegment holds the texts of one segment. isRestored is set once they include those of the holders' pages.
@@ -77,7 +82,7 @@ func NewConverter(old *Store, losses *repair.LossDetector, progress *pb.ArchiveP
 	c.votes.blocks, _ = lru.New[uint64, *voteBlock](cachedVoteBlocks) // It fails only if the size is not positive.
 	c.segments, _ = lru.New[uint64, *oldSegment](cachedOldSegments)
 	if progress.GetCustodyCount() == c.countCustody() {
-		c.converted = format.DecodeRange(progress.GetConvertedEntries())
+		c.converted, c.markerID = format.DecodeRange(progress.GetConvertedEntries()), progress.GetConversionMarker()
 	}
 	return c
 }
@@ -89,7 +94,7 @@ func (c *Converter) IsFinished() bool {
 
 func (c *Converter) FillProgress(progress *pb.ArchiveProgress) {
 	progress.CustodyCount, progress.RationaleHeight = c.countCustody(), c.firstHotHeight
-	progress.ConvertedEntries = c.converted.Encode()
+	progress.ConvertedEntries, progress.ConversionMarker = c.converted.Encode(), c.markerID
 }
 
 func (c *Converter) countCustody() (count uint32) {
@@ -115,10 +120,15 @@ func (c *Converter) AwaitsConversion(index uint64) bool {
 }
 
 func (c *Converter) ConvertEntries(history ledger.OldHistory) {
-	if c.history = history; c.isBusy || c.CountUnconverted() == 0 {
+	if c.history = history; c.isBusy {
 		return
 	}
-	if c.env.Store.GetRationaleQueueUsage() >= maxConversionQueueUsage {
+	if c.departedPeer == nil && history.LogSize > 0 && c.env.Scheduler.GetElapsed() >= c.markerDueAt {
+		c.isBusy = true
+		c.checkMarker()
+		return
+	}
+	if c.CountUnconverted() == 0 || c.env.Store.GetRationaleQueueUsage() >= maxConversionQueueUsage {
 		return
 	}
 	if c.isBusy = true; c.converted.IsEmpty() {
@@ -245,7 +255,10 @@ func (c *Converter) findArchivedTexts(decisions []*oldDecision, done func(error)
 			case !isCached:
 				var err error
 				segment = &oldSegment{}
-				c.env.Scheduler.RunJob(runloop.PoolArchive, func() { segment.texts, err = c.ReadParts(number) }, func() { resumeSearch(err) })
+				c.env.Scheduler.RunJob(runloop.PoolArchive, func() {
+					segment.texts, err = c.ReadParts(number)
+					err = cmp.Or(err, c.compareMarker(c.markerID)) // markerID changes only between steps.
+				}, func() { resumeSearch(err) })
 				return
 			case segment.texts[digest] != nil:
 				decision.texts = append(decision.texts, segment.texts[digest])

@@ -3,6 +3,7 @@ package oldrationales
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -108,6 +109,7 @@ type TextServer struct {
 	old *Store
 	// converted is what this validator had converted at its last snapshot.
 	converted *pb.IndexRange
+	markerID  []byte
 	// mutex guards the texts of the segment that was read last. Jobs use them.
 	mutex         sync.Mutex
 	segmentNumber uint64
@@ -115,7 +117,7 @@ type TextServer struct {
 }
 
 func NewTextServer(old *Store, progress *pb.ArchiveProgress) *TextServer {
-	return &TextServer{old: old, converted: progress.GetConvertedEntries()}
+	return &TextServer{old: old, converted: progress.GetConvertedEntries(), markerID: progress.GetConversionMarker()}
 }
 
 // MayServe reports whether this validator has departed, and peer is its custodian.
@@ -125,11 +127,26 @@ func (s *TextServer) MayServe(peer int) bool {
 
 // ServeText fills in response. After a read error it has neither a text nor is_part_absent.
 func (s *TextServer) ServeText(request *pb.SegmentReadRequest, response *pb.SegmentReadResponse, done func()) {
-	response.ConvertedEntries = s.converted
 	s.old.env.Scheduler.RunJob(runloop.PoolArchive, func() {
+		if len(s.markerID) > 0 && s.old.compareMarker(s.markerID) == nil {
+			response.ConvertedEntries = s.converted
+		}
 		text, err := s.readText(request)
 		response.Data, response.IsPartAbsent = text, text == nil && err == nil
 	}, done)
+}
+
+// checkBucketIsMounted fails if the object store has nothing of the log, although this validator has evicted entries. It blocks.
+func (s *TextServer) checkBucketIsMounted() error {
+	env := s.old.env
+	if env.Store.GetLowWatermark().Index == 0 {
+		return nil
+	}
+	keys, err := env.Bucket.List(format.FormatLogKey(env.Log.ID))
+	if err == nil && len(keys) == 0 {
+		return errors.New("the object store is empty")
+	}
+	return err
 }
 
 // readText returns nil and no error if this validator does not have the text. It blocks.
@@ -147,7 +164,7 @@ func (s *TextServer) readText(request *pb.SegmentReadRequest) ([]byte, error) {
 	defer s.mutex.Unlock()
 	if s.segmentTexts == nil || s.segmentNumber != request.GetNumber() {
 		texts, err := s.old.ReadParts(request.GetNumber())
-		if err != nil {
+		if err = cmp.Or(err, s.checkBucketIsMounted()); err != nil {
 			return texts[digest], err
 		}
 		s.segmentNumber, s.segmentTexts = request.GetNumber(), texts

@@ -1,0 +1,16 @@
+# V5-154: the conversion skipped the rationales of an unmounted object store
+
+Found by a model that tested the operator's procedures.
+
+**Symptom.** At one validator's first start after an upgrade from 0.2, its archive directory was an empty mount point. The conversion finished at once, and was not repeated when the store returned. The validator's removal then lost all its earlier texts.
+
+**Cause.** An absent part meant "no texts", and the progress was saved without any link to the store that it described.
+
+**Fix.** A conversion writes a random marker to the object store, and saves it with its progress. The marker is read with the parts of each segment, and every 10 s afterwards. If it is absent or differs, the conversion begins again, and the validator reports itself as unconverted. A departed validator claims a finished conversion only while its store has the marker, and does not deny a text while its store is empty although it has evicted entries.
+
+Two simpler ideas fail. The presence of the validator's own shard proves nothing, because the repair fills the empty mount point with shards. The counter of the store's losses rises on its return only if a segment was sealed in between.
+
+**Test.** `TestConversionIsRepeatedWhenTheObjectStoreReturns`, with and without a restart; a further restart repeats nothing.
+
+**Cost.** On a log from before release 0.4, one read every 10 s. A conversion of release 0.4 has no marker, so it runs once more after the upgrade, which stores those texts a second time, and blocks removals and redactions until it ends. That also repairs a validator that this bug has hit, if it is still a member.
+A store that is unmounted from the upgrade until after the removal still looks like a lost one.
