@@ -120,13 +120,14 @@ func (l *Ledger) isDurable(segment *pb.Segment, digest signing.Digest) bool {
 // A decision depends on blocks and on a configuration from before it. The margin covers the time for which it
 // was pending, and the entry of the configuration in force at the start of the margin stays too.
 // The period must also have passed by the steady clock, so that a wrong time source for all validators deletes nothing.
+// The margin of a hold applies by that clock too, because a stop of the cluster does not age a pending proposal.
 func (l *Ledger) pruneCatalog() {
 	a, parameters := &l.archive, l.log.GetArchiveParameters()
 	heldIndex := uint64(math.MaxUint64)
 	for _, hold := range l.GetGovernance().Log.Configuration.GetLegalHolds() {
 		heldIndex = min(heldIndex, hold.GetFirstIndex())
 	}
-	retainedFromMs := l.timeMs - parameters.GetRetentionMs()
+	retainedFromMs, heldFromSteadyMs := l.timeMs-parameters.GetRetentionMs(), int64(math.MaxInt64)
 	if heldIndex < math.MaxUint64 {
 		heldFromMs := int64(0)
 		for _, segment := range a.catalog {
@@ -139,11 +140,14 @@ func (l *Ledger) pruneCatalog() {
 				heldFromMs = min(heldFromMs, segment.GetSealedAtMs())
 			}
 		}
-		retainedFromMs = min(retainedFromMs, heldFromMs)
+		if retainedFromMs = min(retainedFromMs, heldFromMs); l.getRules().HoldsBySteadyClock {
+			heldFromSteadyMs = findSteadyClockBefore(a.catalog, heldFromMs)
+		}
 	}
 	// The last segment was sealed just now, so it matches.
 	count := slices.IndexFunc(a.catalog, func(segment *pb.Segment) bool {
 		return segment.GetSealedAtMs() >= retainedFromMs-l.log.GetRetentionMarginMs() ||
+			segment.GetSealedAtSteadyClockMs() >= heldFromSteadyMs-l.log.GetRetentionMarginMs() ||
 			l.steadyMs-segment.GetSealedAtSteadyClockMs() < parameters.GetRetentionMs()+l.log.GetRetentionMarginMs()
 	})
 	if installedCount, _ := slices.BinarySearch(a.configurationIndexes, a.catalog[count].GetSubtreeFirstIndex()); installedCount > 0 {
@@ -153,6 +157,17 @@ func (l *Ledger) pruneCatalog() {
 		}
 	}
 	a.catalog = a.catalog[count:]
+}
+
+// findSteadyClockBefore returns a lower bound of the steady clock at ledger time timeMs: its value at the latest seal that certainly came earlier, or 0.
+func findSteadyClockBefore(catalog []*pb.Segment, timeMs int64) (steadyMs int64) {
+	for _, segment := range catalog {
+		if segment.GetSealedAtMs() >= timeMs {
+			break
+		}
+		steadyMs = segment.GetSealedAtSteadyClockMs()
+	}
+	return steadyMs
 }
 
 func (l *Ledger) buildArchiveState() *pb.ArchiveState {

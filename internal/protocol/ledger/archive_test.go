@@ -84,6 +84,31 @@ func TestStepOfAllClocksDeletesNothing(t *testing.T) {
 }
 
 // The entries of both segments are dated 100 days after their seal, which followed a correction of ledger time.
+// The held entry may have been admitted in segment 1, before a stop of 60 days that the steady clock did not count.
+func TestLegalHoldKeepsTheBlocksFromBeforeAStop(t *testing.T) {
+	for _, test := range []struct {
+		version               uint32
+		stopMs, expectedFirst int64
+	}{{version4, 60 * dayMs, 2}, {signing.ProtocolVersion, 60 * dayMs, 1}, {signing.ProtocolVersion, 0, 2}} {
+		h := newHarness(t)
+		h.blockVersion = test.version
+		h.executeBlock(20)
+		l := h.ledger
+		l.GetGovernance().Log.Configuration.LegalHolds = []*pb.LegalHold{{Name: "case-1", FirstIndex: 45}}
+		l.timeMs, l.steadyMs, l.archive.catalog = 2000*dayMs, 2000*dayMs-test.stopMs, nil
+		for number, day := range []int64{1, 100, 161, 162, 163, 2000} {
+			segment := &pb.Segment{Number: uint64(number), EndIndex: 10 * uint64(number+1), EndTimeMs: day * dayMs, SealedAtMs: day*dayMs + 1, SealedAtSteadyClockMs: day * dayMs}
+			if number > 1 {
+				segment.SealedAtSteadyClockMs -= test.stopMs
+			}
+			l.archive.catalog = append(l.archive.catalog, segment)
+		}
+		if l.pruneCatalog(); l.GetCatalog()[0].GetNumber() != uint64(test.expectedFirst) {
+			t.Errorf("the first retained segment is %d, expected %+v", l.GetCatalog()[0].GetNumber(), test)
+		}
+	}
+}
+
 func TestLegalHoldKeepsEntriesWithFutureDates(t *testing.T) {
 	for version, expectedFirst := range map[uint32]uint64{version2: 2, version3: 0} {
 		h := newHarness(t)

@@ -16,6 +16,8 @@ type Rules struct {
 	TracksCorrections bool
 	// SealsAnyLossTolerance accepts a seal whose holders tolerate fewer than t losses.
 	SealsAnyLossTolerance bool
+	// HoldsBySteadyClock applies the margin of a legal hold by the steady clock too.
+	HoldsBySteadyClock bool
 	// TracksApprovedDomains attributes an approval to the domains whose suspension withdraws it.
 	TracksApprovedDomains bool
 	// RetainsWindows keeps the expiry of an authorization or cooldown when a later configuration shortens its window.
@@ -129,6 +131,8 @@ func buildRules(version int) Rules {
 		AnticipatesExclusions: version >= 3,
 		ValidatesWaivers:      version >= 3,
 		TracksStaleReports:    version >= 3,
+
+		HoldsBySteadyClock: version >= 5,
 
 		HasOnlySignedWaivers: version >= 4,
 
