@@ -19,7 +19,7 @@ import (
 )
 
 // pinLockTimeout keeps a paused process from stopping the others that share its pin.
-const pinLockTimeout = 5 * time.Second
+const pinLockTimeout = 2 * time.Second
 
 // Pin is the size and root of the largest checkpoint that the users of an EpochStore have accepted. It is safe for concurrent use, also by several processes.
 //
@@ -73,7 +73,8 @@ func (p *Pin) CompareAndSwap(previous, next *pb.Checkpoint) (bool, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var writeErr error
-	if p.path != "" {
+	isStored := p.volatile == nil && p.path != ""
+	if isStored {
 		var unlock func()
 		if unlock, writeErr = p.lockFile(); writeErr == nil {
 			defer unlock()
@@ -83,7 +84,7 @@ func (p *Pin) CompareAndSwap(previous, next *pb.Checkpoint) (bool, error) {
 		return false, err
 	}
 	next = &pb.Checkpoint{LogSize: next.GetLogSize(), LogRoot: next.GetLogRoot()}
-	if p.volatile == nil && p.path != "" {
+	if isStored {
 		if writeErr == nil {
 			writeErr = textfile.WriteMessage(p.path, next, 0o644)
 		}

@@ -1,6 +1,7 @@
 package genesis
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -17,6 +18,11 @@ func TestPinDoesNotWaitForeverForTheLockOfAPausedProcess(t *testing.T) {
 	checkpoint := &pb.Checkpoint{LogSize: 1, LogRoot: make([]byte, 32)}
 	if !require.Value(waiting.CompareAndSwap(nil, checkpoint)) || require.Value(waiting.ReadCheckpoint()).GetLogSize() != 1 {
 		t.Error("the checkpoint is not pinned in memory")
+	}
+	waiting.path = filepath.Join(t.TempDir(), "pin.json")
+	require.Value(waiting.CompareAndSwap(checkpoint, &pb.Checkpoint{LogSize: 2, LogRoot: make([]byte, 32)}))
+	if _, err := os.Stat(waiting.path + ".lock"); err == nil {
+		t.Error("a pin in memory takes the lock again")
 	}
 	unlock()
 	if !require.Value(later.CompareAndSwap(nil, checkpoint)) || require.Value(paused.ReadCheckpoint()).GetLogSize() != 1 {

@@ -75,6 +75,8 @@ func TestBackupAndRestore(t *testing.T) {
 	if refusalCount != validatorCount {
 		t.Errorf("%d validators refused old data with an old receipt, expected all", refusalCount)
 	}
+	cluster.Client.Close() // It has pinned an entry after the backup.
+	cluster.Client = openClient(t, cluster.deployment, false)
 	require.NoError(t, checkHistory(first, time.Minute))
 	require.Value(cluster.Client.GetFullCertificate(ctx, require.Value(cluster.Client.GetByIndex(ctx, 0))))
 	require.ErrorContains(t, checkHistory(second, time.Second), "not shown to continue the 2 entries")
@@ -96,7 +98,8 @@ func TestBackupAndRestore(t *testing.T) {
 	})
 	waitForUnreadyCause(ctx, t, cluster, "it has no intact safety file")
 
-	// Only a saved receipt reveals that the operators formatted validators that had signed.
+	// To a client without a pin, only a saved receipt reveals that the operators formatted validators that had signed.
+	cluster.Client = openClient(t, cluster.deployment, false)
 	restartAfter(func(directory string) error {
 		_, err := node.Format(readConfigOfData(directory))
 		return err

@@ -101,8 +101,8 @@ func TestStatusNamesTheEpochOfAnOrderedChange(t *testing.T) {
 		s.submitPending(1, requestOptions{ingress: s.nodes[0]})
 		s.operator.changeMembership(spares, s.nodes[3:4])
 		s.runUntil(commitDeadline, time.Millisecond, func() error {
-			if status := getStatus(); status.GetOrderedEpoch() != 2 || s.nodes[0].process.epoch.GetEpoch() != 1 {
-				return fmt.Errorf("ordered_epoch is %d, expected 2 during epoch 1", status.GetOrderedEpoch())
+			if status := getStatus(); status.GetOrderedEpoch() != 2 || status.GetEpochEnding() || s.nodes[0].process.epoch.GetEpoch() != 1 {
+				return fmt.Errorf("ordered_epoch is %d, expected 2 while epoch 1 still admits proposals", status.GetOrderedEpoch())
 			}
 			return nil
 		})
