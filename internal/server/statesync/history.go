@@ -65,6 +65,10 @@ func (h *HistoryRepair) fetchEntries() {
 	h.isFetchingEntries = true
 	end := min(gap.End, logSize)
 	first := end - min(end-gap.First, maxEntriesPerResponse)
+	// Peers may have evicted the sealed entries, and the archive proves those only with the hashes of the unsealed ones.
+	if sealedSize := h.config.GetArchive().NewReader().Catalog.GetEnd().Index; sealedSize < end {
+		first = max(first, sealedSize)
+	}
 	request := &pb.EntryRangeRequest{FirstIndex: first, Count: end - first, LogSize: logSize}
 	var entries *pb.EntryRange
 	acceptEntries := func(candidate *pb.EntryRange) bool {
