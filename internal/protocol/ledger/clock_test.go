@@ -6,6 +6,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 func TestFaultyTimestampsDoNotControlLedgerTime(t *testing.T) {
@@ -88,6 +89,13 @@ func TestCheckAdmissionNeedsResponsiveThreshold(t *testing.T) {
 		h.runFor(3_500)
 		require.ErrorIs(t, h.checkAdmission(h.newAttempt(calibrated, 60_000)), test.calibrated)
 		require.ErrorIs(t, h.checkAdmission(h.newAttempt(uncalibrated, 60_000)), test.uncalibrated)
+		// Neither of the next two evaluates the change, which here is absent.
+		attempt, waiting := h.newAttempt(calibrated, 60_000), h.ledger.ListWaitingDomains()
+		domain := h.Log.FindDomainByPolicy(attempt.GetPolicyDigest())
+		attempt.SignedProposal.Proposal = &pb.Proposal{Client: calibrated.GetClient(), IdempotencyKey: "c"}
+		require.ErrorIs(t, h.ledger.CheckMatchedAdmission(attempt, signing.Digest{}, domain), test.calibrated)
+		require.ErrorIs(t, waiting[domain.Name], test.calibrated)
+		require.ErrorIs(t, waiting[""], test.uncalibrated)
 	}
 	h.admitAttempt(0, h.newAttempt(calibrated, 60_000))
 

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -70,11 +69,10 @@ func (t *throttle) countUnjudged(name string) {
 }
 
 // checkThrottle refuses only a proposal that may be another such escalation, unless the rules have ThrottlesRefusals.
-func (l *Ledger) checkThrottle(source *pb.Proposal) error {
+func (l *Ledger) checkThrottle(source *pb.Proposal, matchDomain domainMatcher) error {
 	if name, isExhausted := l.throttle.findExhaustedCounter(source); isExhausted {
 		count := l.throttle.clients[name].unjudgedCount
-		change, err := genesis.ValidateProposal(source)
-		if err == nil && l.findBypassReason(l.current.findDomain(l.log.MatchDomain(change))) != pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED {
+		if d, err := matchDomain(); err == nil && l.findBypassReason(d) != pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED {
 			return fmt.Errorf("%w: this change has no calibrated, active domain, like %d recent proposals of %q; that count halves every %d s",
 				ErrThrottled, count, name, activityHalfLifeMs/1000)
 		}

@@ -70,6 +70,7 @@ func waitForLogSize(ctx context.Context, config Config, logSize uint64, waitMs u
 }
 
 // callOnLoop runs start on the replica's loop and returns the first result that it passes to done, then or later.
+// It skips start if ctx ends first. The limits on a client count only live calls, so its canceled ones must cost the loop nothing.
 func callOnLoop[T any](ctx context.Context, backend *Backend, start func(done func(T, error))) (T, error) {
 	type result struct {
 		value T
@@ -78,6 +79,9 @@ func callOnLoop[T any](ctx context.Context, backend *Backend, start func(done fu
 	results := make(chan result, 1)
 	origin, _ := ctx.Value(callerKey{}).(caller) // A read barrier has none.
 	backend.postRequest(origin.procedure, func() {
+		if ctx.Err() != nil {
+			return
+		}
 		start(func(value T, err error) {
 			select {
 			case results <- result{value, err}:

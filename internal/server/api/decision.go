@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
@@ -64,7 +65,10 @@ func (s *service) adviseSubmitter(ctx context.Context, request *pb.GetDecisionRe
 		response = &pb.GetDecisionResponse{}
 	}
 	if proposal := request.GetProposal(); proposal != nil && response.GetState() == pb.ProposalState_PROPOSAL_STATE_UNSPECIFIED {
-		if _, err := callOnLoop(ctx, backend, func(done func(any, error)) { done(nil, backend.Replica.GetIngress().CheckDomain(proposal)) }); err != nil {
+		waiting, err := callOnLoop(ctx, backend, func(done func(ingress.WaitingDomains, error)) {
+			done(backend.Replica.GetIngress().GetWaitingDomains(), nil)
+		})
+		if err = cmp.Or(err, waiting.CheckProposal(proposal)); err != nil {
 			return nil, err
 		}
 	}

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // maxUnstoredBytes bounds the packed bundles that this validator's links have yet to carry.
@@ -35,10 +35,30 @@ func (in *Ingress) CheckSubmission(client string, bundleBytes int64, timeout tim
 	return in.monitor.controller.CheckSubmission(client, bundleBytes, timeout)
 }
 
-// CheckDomain returns an error for which IsDomainWaiting holds, or nil.
-func (in *Ingress) CheckDomain(proposal *pb.Proposal) error {
-	if err := in.config.Speculative.CheckAdmission(&pb.SignedProposal{Proposal: proposal}, signing.Digest{}); IsDomainWaiting(err) {
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+// WaitingDomains is an immutable record of the domains that admit no proposal at present.
+type WaitingDomains struct {
+	log    *genesis.Log
+	causes map[string]error
+}
+
+// GetWaitingDomains takes no input of a client, so that no client determines its cost for the loop.
+func (in *Ingress) GetWaitingDomains() WaitingDomains {
+	return WaitingDomains{in.config.Speculative.GetGovernance().Log, in.config.Speculative.ListWaitingDomains()}
+}
+
+// CheckProposal returns an error for which IsDomainWaiting holds, or nil. It can evaluate the policies, so it must not run on the loop.
+func (w WaitingDomains) CheckProposal(proposal *pb.Proposal) error {
+	if len(w.causes) == 0 {
+		return nil
+	}
+	name := ""
+	if change, err := genesis.ValidateProposal(proposal); err != nil {
+		return nil //nolint:nilerr // Submit reports a malformed proposal.
+	} else if domain := w.log.MatchDomain(change); domain != nil {
+		name = domain.Name
+	}
+	if cause := w.causes[name]; cause != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, cause)
 	}
 	return nil
 }

@@ -139,7 +139,7 @@ func (in *Ingress) admit(admitted *admission) {
 		in.failAdmission(admitted, err)
 		return
 	}
-	if err := in.config.Speculative.CheckAdmission(admitted.attempt.GetSignedProposal(), admitted.ProposalID); err != nil {
+	if err := in.config.Speculative.CheckMatchedAdmission(admitted.attempt, admitted.ProposalID, admitted.domain); err != nil {
 		in.handleLedgerError(admitted, err)
 		return
 	}

@@ -32,6 +32,8 @@ type Submission struct {
 	attempt   *pb.Attempt
 	attemptID signing.Digest
 	encoded   *evidence.Encoded
+	// domain is that of the change under the configuration of attempt, or nil.
+	domain *genesis.Domain
 	// evidence is that of the request, until Submit.
 	evidence *pb.Evidence
 }
@@ -66,6 +68,7 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	manifest := request.GetEvidence().GetManifest()
 	attestedAtMs := search.FindAttestedTimeMs(manifest)
 	domain := log.MatchDomain(change)
+	submission.domain = domain
 	submission.attempt = &pb.Attempt{
 		SignedProposal: signed, ConfigurationSequence: log.Sequence, PolicyDigest: domain.GetPolicyDigest(),
 		UndecidedAtMs: search.ComputeRetryBoundMs(proposal, attestedAtMs),
