@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,10 +9,10 @@ import (
 )
 
 // overflowFirstWindow stops all object stores under load, until the other validators keep more than the hot window of the first.
-func (s *simulation) overflowFirstWindow(t *testing.T) (startBuckets, stopLoad func()) {
+func (s *simulation) overflowFirstWindow(t *testing.T, otherHotBytes uint64) (startBuckets, stopLoad func()) {
 	s.createGrowingCluster(committee{validatorCount: 4, retention: longRetention}, 0)
 	for _, n := range s.nodes[1:] {
-		n.hotBytes = 16 * tinyHotBytes
+		n.hotBytes = otherHotBytes
 	}
 	s.startNodes()
 	s.checkCommitResumes()
@@ -30,7 +31,7 @@ func (n *node) checkWindowIsKept() {
 
 func TestSmallHotWindowIsKeptWhileLargerOnesAdmitProposals(t *testing.T) {
 	runScenario(t, func(s *simulation) {
-		startBuckets, stopLoad := s.overflowFirstWindow(t)
+		startBuckets, stopLoad := s.overflowFirstWindow(t, 16*tinyHotBytes)
 		defer stopLoad()
 		startBuckets()
 		for range 30 {
@@ -43,7 +44,7 @@ func TestSmallHotWindowIsKeptWhileLargerOnesAdmitProposals(t *testing.T) {
 
 func TestValidatorWithAnOverflowedWindowReturnsWhenTheQuorumNeedsIt(t *testing.T) {
 	runScenario(t, func(s *simulation) {
-		startBuckets, stopLoad := s.overflowFirstWindow(t)
+		startBuckets, stopLoad := s.overflowFirstWindow(t, 16*tinyHotBytes)
 		defer startBuckets()
 		stopLoad()
 		s.nodes[1].kill()
@@ -66,5 +67,38 @@ func TestWindowBelowASnapshotIntervalKeepsAdmitting(t *testing.T) {
 		if fullCount > 0 {
 			s.failf("the hot window was full in %d of 300 samples, expected none", fullCount)
 		}
+	})
+}
+
+// Of 7 validators, 5 order blocks but do not reach the threshold of a commit.
+func TestValidatorsWithOverflowedWindowsReturnWhenACommitNeedsThem(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.createGrowingCluster(committee{validatorCount: 7, retention: longRetention}, 0)
+		for _, n := range s.nodes[2:] {
+			n.hotBytes = 16 * tinyHotBytes
+		}
+		s.startNodes()
+		s.checkCommitResumes()
+		defer s.stopBuckets(s.nodes)()
+		stopLoad := s.startSteadyLoad(archiveLoadInterval)
+		s.runUntil(5*time.Minute, pollInterval, func() error {
+			if s.nodes[0].process.replica.GetIngress().CheckOverflow() == nil || s.nodes[1].process.replica.GetIngress().CheckOverflow() == nil {
+				return errors.New("a small window has not overflowed")
+			}
+			return nil
+		})
+		stopLoad()
+		s.runFor(10 * time.Second)
+		s.checkCommitResumes()
+	})
+}
+
+// The open partition of the others exceeds the small window, although it is sealed.
+func TestValidatorWithAnOverflowedWindowReturnsOnceTheOthersHaveSealed(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		startBuckets, stopLoad := s.overflowFirstWindow(t, 1024*tinyHotBytes)
+		stopLoad()
+		startBuckets()
+		s.runUntil(time.Minute, pollInterval, func() error { return s.nodes[0].process.replica.GetIngress().CheckCapacity() })
 	})
 }

@@ -87,8 +87,15 @@ func (f *fetchRound) readOwnShard(next func()) {
 	s, r := f.service, f.record
 	s.readOwnShard(s.getCurrentEncoding(r.attempt), func(shard *pb.Shard) {
 		f.ownShard = shard
-		s.applyResult(r, s.fetchAccount, result{shard: shard, isShardStored: true})
-		next()
+		applyShard := func(isKept bool) {
+			s.applyResult(r, s.fetchAccount, result{shard: shard, isShardStored: true, isShardKept: isKept})
+			next()
+		}
+		if shard == nil || s.config.ConfirmShardKept == nil {
+			applyShard(false)
+		} else {
+			s.config.ConfirmShardKept(r.id, signing.Digest(shard.GetShardRoot()), applyShard)
+		}
 	})
 }
 

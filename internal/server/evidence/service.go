@@ -75,6 +75,8 @@ type Config struct {
 	GetFreeMemoryBytes func() int64
 	// FindConfiguration returns the configuration that an attempt names, or nil if the ledger does not have it.
 	FindConfiguration func(sequence uint64) *genesis.Log
+	// ConfirmShardKept, if not nil, tells done on the loop whether the store keeps its shard of root until the attempt is decided.
+	ConfirmShardKept func(attemptID, root signing.Digest, done func(isKept bool))
 	// NewSalt replaces crypto/rand in the simulator. It is called in jobs.
 	NewSalt func() [32]byte
 }

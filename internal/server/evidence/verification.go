@@ -34,6 +34,8 @@ type result struct {
 	authenticChange *justification.Change
 	// isShardStored means that shard was read from this validator's store.
 	isShardStored bool
+	// isShardKept means that the store also keeps it until the attempt is decided.
+	isShardKept bool
 	// hasWrongPacking means that verified.packed does not encode to the shard root.
 	hasWrongPacking bool
 	// needsAllItems means that the sender's omitted items are not cached, or are cached in another compression.
@@ -265,7 +267,9 @@ func (s *Service) applyResult(r *record, sender int, outcome result) {
 	isNewCheck := outcome.isChecked && !r.isChecked
 	r.isChecked = r.isChecked || isNewCheck
 	isNewShard := outcome.shard != nil && r.needsShard()
-	if isNewShard { // A stored shard is appended again, because the store may be about to evict the old copy.
+	if isNewShard && outcome.isShardKept {
+		r.hasShard = true
+	} else if isNewShard { // Any other stored shard is appended again, because the store may be about to evict the old copy.
 		isNewShard = s.storeShard(r, sender, outcome.shard)
 	}
 

@@ -6,7 +6,8 @@ import (
 )
 
 // One validator must not stop the admission of the others, whose hot windows may be far larger. It stops following the log instead,
-// but only while a quorum works without it. Liars cannot prolong that, because the honest members of a stalled quorum report 0.
+// but only while the others order and commit without it. They decide that, because its own ledger is stale. Liars cannot prolong the pause,
+// because the honest members of a stalled or degraded quorum report 0.
 
 // CheckOverflow returns an error while the replica must store nothing further.
 func (in *Ingress) CheckOverflow() error { return in.overflowError }
@@ -25,8 +26,8 @@ func (in *Ingress) updateOverflow() {
 // getPinnedKib returns the field of pb.LoadReport.
 func (m *loadMonitor) getPinnedKib() uint32 {
 	usage := m.config.Store.GetWindowUsage()
-	if usage.IsFull || m.config.CheckReadiness() != nil {
+	if usage.IsFull || m.config.CheckReadiness() != nil || m.config.Speculative.IsDegraded() {
 		return 0
 	}
-	return uint32(min(usage.PinnedBytes>>10, math.MaxUint32))
+	return uint32(min(usage.UnsealedBytes>>10, math.MaxUint32))
 }

@@ -11,13 +11,19 @@ import (
 // ledger, as a record and then as a tombstone. After it, acknowledging the attempt appends its shard again.
 const evidenceTimeoutsPerSettlement = 4
 
+// copyRetryInterval paces the attempts to settle a partition that has too many pending shards.
+const copyRetryInterval = time.Second
+
 // settler tells the store when no future entry depends on a closed partition. It copies the shards of attempts that
 // are still pending to the open partition, because one slow decision would otherwise keep all later data on the disk.
+// A backlog is not copied. Its partitions are settled once it has been decided.
 type settler struct {
 	config archiverConfig
 	// queue is in ascending order of partition.
 	queue     []settlement
 	isCopying bool
+	// replayedHeight is the finalized height at the start. It is at most the height of each settlement.
+	replayedHeight uint64
 }
 
 type settlement struct {
@@ -30,10 +36,21 @@ type settlement struct {
 func newSettler(config archiverConfig) *settler {
 	s := &settler{config: config}
 	// A new process remembers no attempt, so a partition of an earlier process needs no delay.
-	if number, isFound := config.Store.GetUnsettledPartition(); isFound {
-		s.queue = []settlement{{partitionNumber: number}}
+	for _, number := range config.Store.ListUnsettledPartitions() {
+		s.queue = append(s.queue, settlement{partitionNumber: number})
 	}
 	return s
+}
+
+// confirmShardKept implements evidence.Config.ConfirmShardKept. Each settlement covers the attempts from before the start,
+// so a restart need not append the shards of a backlog again.
+func (s *settler) confirmShardKept(attemptID, root signing.Digest, done func(isKept bool)) {
+	if attempt := s.config.Speculative.FindAttempt(attemptID); attempt == nil || attempt.Position.Height > s.replayedHeight {
+		done(false)
+		return
+	}
+	var isKept bool
+	s.config.Scheduler.RunJob(runloop.PoolDisk, func() { isKept = s.config.Store.IsShardUnsettled(root) }, func() { done(isKept) })
 }
 
 // settlePartitions requires that the ledger is at a finalized block.
@@ -63,9 +80,17 @@ func (s *settler) settlePartitions() {
 		}
 		roots = append(roots, signing.Digest(attempt.Header.GetEncoding().GetShardRoot()))
 	}
-	s.queue, s.isCopying = s.queue[1:], true
-	s.config.RunWrite(runloop.PoolDisk, "copy pending shards", func() error { return store.CopyShardsForward(next.partitionNumber, roots) }, func() {
+	s.isCopying = true
+	var isCopied bool
+	s.config.RunWrite(runloop.PoolDisk, "copy pending shards", func() (err error) {
+		isCopied, err = store.CopyShardsForward(next.partitionNumber, roots)
+		return err
+	}, func() {
+		if s.isCopying = false; !isCopied {
+			s.queue[0].startAt = s.config.GetElapsed() + copyRetryInterval
+			return
+		}
 		store.SettlePartitions(next.partitionNumber)
-		s.isCopying = false
+		s.queue = s.queue[1:]
 	})
 }

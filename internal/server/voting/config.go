@@ -41,6 +41,8 @@ type Config struct {
 	IsKeyUnused func(*pb.SignedProposal) bool
 	// ConfirmUndecided extends IsKeyUnused beyond the idempotency window. It is called on the loop, and runs done there.
 	ConfirmUndecided func(attempt *pb.Attempt, proposalID signing.Digest, attestedAtMs int64, done func(isUndecided bool))
+	// ConfirmShardKept is that of evidence.Config.
+	ConfirmShardKept func(attemptID, root signing.Digest, done func(isKept bool))
 	// RepairShards receives the ranges of entries that were decided without a local shard.
 	RepairShards func(firstIndex, endIndex uint64)
 	Judge        JudgeFunc

@@ -121,6 +121,7 @@ func New(config Config) (*Voter, *evidence.Service) {
 	v.evidence = evidence.NewService(evidence.Config{
 		Log: config.Log, Self: config.Self, Scheduler: config.Scheduler, Network: config.Network, MemoryBytes: config.MemoryBytes, GetFreeMemoryBytes: config.GetFreeMemoryBytes,
 		Store: config.Store, Handler: v, Logger: config.Logger, FindConfiguration: config.Finalized.FindConfiguration, NewSalt: config.NewSalt,
+		ConfirmShardKept: config.ConfirmShardKept,
 	})
 	return v, v.evidence
 }

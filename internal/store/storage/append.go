@@ -86,6 +86,7 @@ func (s *Store) Finalize(height uint64, blockID signing.Digest, firstIndex uint6
 	if len(entries) > 0 {
 		s.recordFrontier()
 	}
+	s.recordSize()
 }
 
 // SkipTo moves the store to a peer's snapshot, whose frontier is the compact range [0, logSize).

@@ -97,6 +97,7 @@ type Store struct {
 	lostSegmentCount    int
 	storedBytes         uint64
 	window              window
+	sizeSamples         []sizeSample
 	archived            Position
 	irreplaceableHeight uint64
 	isEvictionSuspended bool

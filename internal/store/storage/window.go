@@ -2,14 +2,11 @@ package storage
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 
 	"github.com/transparency-dev/merkle/compact"
-
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // DefaultHotBytes is the default size of the hot window.
@@ -142,6 +139,18 @@ func (s *Store) GetUnsettledPartition() (number uint32, isFound bool) {
 	return 0, false
 }
 
+// ListUnsettledPartitions returns each partition that takes no more appends and awaits SettlePartitions, in ascending order.
+func (s *Store) ListUnsettledPartitions() (numbers []uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, closed := range s.window.Partitions[:len(s.window.Partitions)-1] {
+		if closed.End == nil {
+			numbers = append(numbers, closed.Number)
+		}
+	}
+	return numbers
+}
+
 // GetHighestBlockHeight returns the height of the highest appended block, finalized or not.
 func (s *Store) GetHighestBlockHeight() uint64 {
 	s.mutex.Lock()
@@ -151,28 +160,6 @@ func (s *Store) GetHighestBlockHeight() uint64 {
 		height = max(height, block.height)
 	}
 	return height
-}
-
-// CopyShardsForward appends again each intact shard of roots, and each queued rationale, that is in the closed partitions up to number.
-func (s *Store) CopyShardsForward(number uint32, roots []signing.Digest) error {
-	s.mutex.Lock()
-	endSegment := s.window.Partitions[number+1-s.window.Partitions[0].Number].FirstSegment
-	s.copyQueuedRationalesForward(endSegment)
-	s.mutex.Unlock()
-	for _, root := range roots {
-		s.mutex.Lock()
-		recent, isRecent := s.recentRecords.findLocation(root)
-		s.mutex.Unlock()
-		if isRecent && recent.address.getSegment() >= endSegment {
-			continue
-		}
-		if shard, err := s.GetShard(root); err == nil {
-			s.AppendShard(shard)
-		} else if !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrCorrupt) {
-			return err
-		}
-	}
-	return nil
 }
 
 // SettlePartitions declares that no future entry or block depends on a record of the partitions up to number.
@@ -192,6 +179,9 @@ type WindowUsage struct {
 	UsedBytes, LimitBytes uint64
 	// PinnedBytes is the part of UsedBytes that cannot be deleted yet.
 	PinnedBytes uint64
+	// UnsealedBytes is the part of PinnedBytes that a window of any size would have to keep. It omits the sealed data
+	// that is pinned only because its partition, whose size depends on the window's, has unsealed data too.
+	UnsealedBytes uint64
 	// IsFull means that the data which cannot be deleted yet leaves no room for new proposals.
 	IsFull bool
 	// ReserveBytes is what claims may still add. It leaves room for the blocks of an idle log.
@@ -218,6 +208,7 @@ func (s *Store) GetWindowUsage() WindowUsage {
 		UsedBytes: s.getUsedBytes(trimmedCount), PinnedBytes: s.getUsedBytes(pinned), LimitBytes: s.hotBytes, FirstIndex: s.window.getStartIndex(trimmedCount),
 		IsFull: s.exceedsWindow(pinned, admissionThreshold) || s.isEvictionSuspended && s.exceedsWindow(trimmedCount, partitionsPerWindow),
 	}
+	usage.UnsealedBytes = s.getUnsealedBytes(usage.PinnedBytes)
 	usage.ReserveBytes = s.hotBytes - min(usage.PinnedBytes, s.hotBytes)
 	if maxBytes := s.hotBytes + s.hotBytes/(2*partitionsPerWindow); s.isEvictionSuspended {
 		usage.ReserveBytes = min(usage.ReserveBytes, maxBytes-min(usage.UsedBytes, maxBytes))
@@ -234,7 +225,7 @@ func (s *Store) GetWindowUsage() WindowUsage {
 	return usage
 }
 
-// The caller of the next nine methods holds s.mutex.
+// The caller of the following methods, up to findEvictedNode, holds s.mutex.
 
 // isSealed requires a later block or the index, because a segment can end within the entries of its last block.
 func (s *Store) isSealed(end Position) bool {
@@ -278,11 +269,16 @@ func (s *Store) isTrimDue() bool {
 	return s.isArchived(oldest) && s.exceedsWindow(position, evictionThreshold) || isReplaceable && s.exceedsWindow(position, admissionThreshold)
 }
 
-// exceedsReclaimThreshold reports whether the files, including those of trimmed partitions, exceed 15/16 of the hot window.
-func (s *Store) exceedsReclaimThreshold() bool {
+// getFileBytes includes the files of trimmed partitions.
+func (s *Store) getFileBytes() uint64 {
 	w := &s.window
-	return s.getUsedBytes(w.countTrimmed())+w.getTrimmedBytes()-w.RemovedBytes > s.hotBytes-s.hotBytes/(2*partitionsPerWindow)
+	return s.getUsedBytes(w.countTrimmed()) + w.getTrimmedBytes() - w.RemovedBytes
 }
+
+// getReclaimThreshold returns 15/16 of the hot window.
+func (s *Store) getReclaimThreshold() uint64 { return s.hotBytes - s.hotBytes/(2*partitionsPerWindow) }
+
+func (s *Store) exceedsReclaimThreshold() bool { return s.getFileBytes() > s.getReclaimThreshold() }
 
 // advanceWindow trims the partitions that captured does not need, and drops the trimmed ones below the low watermark.
 func (s *Store) advanceWindow(captured *manifest) {

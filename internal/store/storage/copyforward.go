@@ -1,0 +1,83 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// CopyShardsForward appends again each intact shard of roots, and each queued rationale, that is in the closed partitions up to number.
+// It copies nothing, and returns false, while those shards exceed getCopyBudget. The originals stay until a later seal and two
+// snapshots, so the copies of a backlog would fill the disk. The caller tries again once fewer roots are pending.
+func (s *Store) CopyShardsForward(number uint32, roots []signing.Digest) (isCopied bool, err error) {
+	s.mutex.Lock()
+	next := s.window.Partitions[number+1-s.window.Partitions[0].Number]
+	budgetBytes := s.getCopyBudget(next)
+	s.mutex.Unlock()
+	var copied []signing.Digest
+	for _, root := range roots {
+		stored, err := s.locateShard(root)
+		switch {
+		case errors.Is(err, ErrNotFound), errors.Is(err, ErrCorrupt):
+		case err != nil:
+			return false, err
+		case stored.address.getSegment() >= next.FirstSegment:
+		case uint64(stored.length) > budgetBytes:
+			return false, nil
+		default:
+			copied, budgetBytes = append(copied, root), budgetBytes-uint64(stored.length)
+		}
+	}
+	s.mutex.Lock()
+	s.copyQueuedRationalesForward(next.FirstSegment)
+	s.mutex.Unlock()
+	for _, root := range copied {
+		if shard, err := s.GetShard(root); err == nil {
+			s.AppendShard(shard)
+		} else if !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrCorrupt) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// getCopyBudget returns the bytes that may be copied to settle the partitions before next. The copies may take half of what
+// they free, and must leave the files below the threshold at which space is reclaimed. The partition that is evicted next may exceed
+// that by a 16th of the window, because one slow decision would otherwise keep a full window full. The caller holds s.mutex.
+func (s *Store) getCopyBudget(next partition) uint64 {
+	unsettledBytes := uint64(0)
+	for _, earlier := range s.window.Partitions {
+		if earlier.Number < next.Number && earlier.End == nil {
+			unsettledBytes = max(unsettledBytes, next.FirstByte-earlier.FirstByte)
+		}
+	}
+	freeBytes := s.getReclaimThreshold() - min(s.getFileBytes(), s.getReclaimThreshold())
+	if s.window.Partitions[s.window.countTrimmed()].End == nil {
+		freeBytes = max(freeBytes, s.hotBytes-s.getReclaimThreshold())
+	}
+	return min(unsettledBytes/2, freeBytes)
+}
+
+// IsShardUnsettled reports whether the latest copy of a shard is known to be in a partition that awaits SettlePartitions, or in the open one.
+func (s *Store) IsShardUnsettled(root signing.Digest) bool {
+	stored, err := s.locateShard(root)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	first := slices.IndexFunc(s.window.Partitions, func(p partition) bool { return p.End == nil })
+	return err == nil && stored.address.getSegment() >= s.window.Partitions[first].FirstSegment
+}
+
+// locateShard returns the location of the latest copy of a shard.
+func (s *Store) locateShard(root signing.Digest) (location, error) {
+	return runRead(s, func() (location, error) {
+		s.mutex.Lock()
+		recent, isRecent := s.recentRecords.findLocation(root)
+		s.mutex.Unlock()
+		if isRecent {
+			return recent, nil
+		}
+		value, err := s.findKey(keyShard, root)
+		return invertAddress(decodeLocation(value[:])), err
+	})
+}

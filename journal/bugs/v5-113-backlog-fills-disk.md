@@ -1,0 +1,32 @@
+# V5-113: a backlog doubled the data on disk
+
+Found by a model that tested overload, with a hot window of 128 MiB.
+
+## How it showed
+
+Undecided shards filled over half of the window. The disks, of the documented size, filled up, and no validator started again.
+
+## Cause
+
+To settle a partition, the validator copied its pending shards forward, whatever their size. The originals go only after a seal and two snapshots.
+
+The report named only that. With the copies limited, the new test still doubled the data within a second of a restart: the evidence service read each pending shard from the disk, and appended it again in case the old copy was about to be evicted.
+
+## Fix
+
+- Copies may take half of what they free, and must leave the files below 15/16 of the window. Otherwise the partition waits, and its pending shards dwindle with the decisions.
+- After a restart, the partitions are settled one by one, not all at once.
+- A shard of an attempt from before the start is not appended again while its partition is unsettled, because that settlement will copy it if necessary.
+
+## A failed attempt
+
+The first budget was 0 above 15/16. The simulator then evicted nothing until nearly the whole backlog was decided, and reached twice its window. Now the partition that is evicted next may always copy a 16th of the window.
+
+## Tests
+
+`TestBacklogKeepsTheDiskWithinTheHotWindow`, with and without a restart. `TestUndecidedProposalDoesNotFillTheWindow` is the twin.
+
+## What remains
+
+Admission reserves no room for the votes and entries of a backlog. In a simulated window of 2 MiB, the blocks with the votes of 47 pending proposals took the directory to 1.4 times the window. The test therefore uses 16 MiB.
+A disk that something else has filled still does not open until space is freed.
