@@ -104,10 +104,29 @@ func TestBackupAndRestore(t *testing.T) {
 		_, err := node.Format(readConfigOfData(directory))
 		return err
 	})
-	for number := range uint64(3) {
-		submitChange(10 + number)
-	}
+	receipts := []*pb.Certificate{submitChange(10), submitChange(11), submitChange(12)}
 	require.ErrorContains(t, checkHistory(second, time.Second), "not shown to continue the 2 entries")
+
+	// The second history has more entries than a receipt of the first. The end of the epoch moves them from the blocks to the snapshot.
+	cluster.Client.Close() // It has pinned the first history.
+	cluster.Client = openClient(t, cluster.deployment, false)
+	for _, endsEpoch := range []bool{false, true} {
+		if endsEpoch {
+			require.NoError(t, EndEpoch(ctx, cluster.Client, cluster.deployment.GetClientConfigPath()))
+			waitForEachStatus(ctx, t, cluster, func(status *pb.GetStatusResponse) bool { return status.GetEpoch() == 2 })
+			receipts = append(receipts, submitChange(13))
+		}
+		waitUntilAllHaveVoted(ctx, t, cluster, receipts[len(receipts)-1])
+		restartAfter(func(directory string) error {
+			require.NoError(t, os.RemoveAll(filepath.Join(directory, "..", "watermarks")))
+			require.ErrorContains(t, formatFromData(second)(directory), "does not begin with the receipt's 2 entries")
+			for _, receipt := range receipts {
+				require.NoError(t, formatFromData(receipt)(directory))
+			}
+			return nil
+		})
+		require.NoError(t, cluster.WaitUntilReady(ctx))
+	}
 }
 
 func TestBackupIsReadableAfterAKeyRotation(t *testing.T) {

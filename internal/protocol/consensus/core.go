@@ -33,7 +33,7 @@ const caughtUpBlocks = 4
 //	abandoned   complaintCertificate != nil  a timeout, after a quorum's announcements   active, when a certificate starts a later term
 //	active      otherwise                    votes, complaints and a leader's proposals  abandoned, at a complaint certificate
 //
-// A certified checkpoint that differs from the local one halts the Core in any state. So can a second history; see fork.go.
+// A certified checkpoint that differs from the local one halts the Core in any state. So can a second history; see fork.go and trusted.go.
 type Core struct {
 	config    Config
 	committee *signing.Committee
@@ -56,6 +56,8 @@ type Core struct {
 	forkError    error
 	forkProvedAt time.Duration
 	lastToken    uint64
+	// trusted is described in trusted.go.
+	trusted []*pb.Checkpoint
 
 	// term is the highest term that the three certificates below prove.
 	term    uint64
@@ -224,6 +226,7 @@ func (c *Core) GetSafetyState() *pb.SafetyState {
 		Epoch:        c.committee.Epoch,
 
 		PendingPayloadDigest: c.findPendingDigest(),
+		TrustedCheckpoints:   c.trusted,
 	}
 }
 

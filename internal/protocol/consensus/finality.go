@@ -112,6 +112,9 @@ func (c *Core) finalizeSpeculated() {
 			return
 		}
 	}
+	if !c.compareTrusted(e.speculatedCheckpoint) {
+		return
+	}
 	c.emitEffect(Finalize{e.speculated.id, e.speculated.block})
 	c.tree.setRoot(e.speculated)
 	e.checkpoint, e.speculated, e.speculatedCheckpoint = e.speculatedCheckpoint, nil, nil

@@ -81,6 +81,7 @@ func (c *Core) InstallSnapshot(now time.Duration, base Base) {
 	c.now = now
 	stored := c.tree.descendants
 	c.setBase(base)
+	c.dropTrusted(base.Checkpoint.GetLogSize())
 	for _, node := range stored {
 		c.restoreBlock(node.block)
 	}

@@ -99,7 +99,7 @@ func checkRestore(t *testing.T, hosts []hostState, byzantineCount int) bool {
 
 // The data has eight empty blocks of term 1, and the safety file a certificate of term 0. Block 7 is certified, but not executed.
 func TestDataWithLaterViewsMustHaveTheEntriesOfTheSafetyFile(t *testing.T) {
-	for checkpoint, isExpected := range map[*pb.Checkpoint]bool{{Height: 3}: true, {Height: 3, LogSize: 1}: false, {Height: 7, LogSize: 1}: false, {Height: 20, LogSize: 1}: false} {
+	for checkpoint, isExpected := range map[*pb.Checkpoint]bool{{Height: 3}: true, {Height: 3, LogSize: 1}: false, {Height: 7}: false, {Height: 7, LogSize: 1}: false, {Height: 20, LogSize: 1}: false} {
 		r := newScriptedReplica(t)
 		recorded := &pb.QuorumCertificate{Header: &pb.BlockHeader{Round: checkpoint.GetHeight() + 1, Height: checkpoint.GetHeight() + 1, Checkpoint: checkpoint}}
 		r.core.RestoreSafetyFile(&pb.SafetyState{Epoch: r.committee.Epoch, VotedView: view{}.encode(), Certificates: &pb.CertificateSet{HighestCertificate: recorded}})

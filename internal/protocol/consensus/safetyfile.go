@@ -15,6 +15,7 @@ var ErrNoSafetyFile = errors.New("it has no intact safety file")
 
 // RestoreSafetyFile merges the state in the safety file. It precedes Restore. Without a call, or if state is nil, the file is absent.
 func (c *Core) RestoreSafetyFile(state *pb.SafetyState) {
+	c.TrustCheckpoints(ListHeldCheckpoints(state)...)
 	switch {
 	case state == nil:
 		c.recovery.file = fileAbsent
@@ -56,7 +57,7 @@ func (c *Core) getRecoveryFacts() recoveryFacts {
 	return recoveryFacts{
 		validatorCount: c.committee.GetSize(), quorumSize: c.committee.GetQuorumSize(),
 		faultTolerance: c.committee.GetFaultTolerance(), byzantineCount: c.config.ByzantineCount,
-		isReadOnly: c.config.IsReadOnly, file: r.file, lacksBlocks: c.lacksBlocksOfSafetyFile(),
+		isReadOnly: c.config.IsReadOnly, file: r.file, lacksBlocks: len(c.trusted) > 0 || c.lacksBlocksOfSafetyFile(),
 		isBelowMinHeight: c.getCertifiedHeight() < c.getRequiredHeight(), isMinHeightUnread: r.minHeightError != nil,
 		hasAwaitedFounders: c.committee.Origin != nil || c.now >= c.timers.stable/2,
 		replyCount:         r.replied.Count(), witnessCount: r.witnesses.Count(), recoveredCount: r.recovered.Count(),
@@ -95,6 +96,10 @@ func (c *Core) CheckRecovery() error {
 	case awaitQuorum:
 		return fmt.Errorf("it is catching up: %d validators have reported their state, expected %d", facts.replyCount+1, facts.quorumSize)
 	case awaitBlocks:
+		if !c.lacksBlocksOfSafetyFile() {
+			return fmt.Errorf("it has held %d entries at block %d, but its data ends at block %d with %d entries; it waits for a validator that has the rest",
+				c.trusted[0].GetLogSize(), c.trusted[0].GetHeight(), c.tree.tip.getHeight(), c.executor.checkpoint.GetLogSize())
+		}
 		return fmt.Errorf("its safety file has the certificate of block %d with %d entries, but its data ends at block %d with %d entries; it waits for a validator that has the rest",
 			r.fileCertificate.getHeight(), r.fileCertificate.certificate.GetHeader().GetCheckpoint().GetLogSize(), c.tree.tip.getHeight(), c.executor.checkpoint.GetLogSize())
 	case awaitMinHeight:

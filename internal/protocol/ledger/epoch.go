@@ -19,7 +19,6 @@ var ErrEpochEnding = errors.New("a change of the membership, the parameters or t
 type EpochError struct {
 	// The fields are those of the snapshot.
 	Epoch, LogSize uint64
-	TimeMs         int64
 }
 
 func (e *EpochError) Error() string { return fmt.Sprintf("snapshot belongs to epoch %d", e.Epoch) }
@@ -233,7 +232,7 @@ func adaptToEpoch(log *genesis.Log, state *pb.SnapshotState) error {
 	}
 	successor := state.GetSuccessor()
 	if successor.GetMembership().GetEpoch() != log.GetEpoch() {
-		return &EpochError{Epoch: state.GetHeader().GetEpoch(), LogSize: state.GetLogSize(), TimeMs: state.GetLedgerTimeMs()}
+		return &EpochError{Epoch: state.GetHeader().GetEpoch(), LogSize: state.GetLogSize()}
 	}
 	state.Successor = nil
 	if state.Outage != nil {

@@ -78,6 +78,8 @@ type Config struct {
 	GetUsage func() *pb.ResourceUsage
 	// Escalations receives its entries from the node, which also runs its scanner.
 	Escalations *escalations.Index
+	// GetSecondHistory, which may be nil, returns the field of the status.
+	GetSecondHistory func() string
 	// ListFailingDomains may be nil.
 	ListFailingDomains func(now time.Time) []*pb.FailingDomain
 	// HasRecovered, which may be nil, removes a lineage from the blocking ones in the status.

@@ -142,6 +142,9 @@ func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 	if bounds, err := getLogBounds(s.config); err == nil {
 		status.Escalations = s.config.Escalations.GetStatus(bounds)
 	}
+	if s.config.GetSecondHistory != nil {
+		status.SecondHistory = s.config.GetSecondHistory()
+	}
 	if s.config.ListFailingDomains != nil {
 		status.FailingDomains = append(status.FailingDomains, s.config.ListFailingDomains(time.Now())...)
 	}

@@ -138,6 +138,9 @@ func selectMedianDomains(state governance.State, statuses []*pb.GetStatusRespons
 // ListProblems returns an empty list only if every domain is known to be able to commit, and no history is known to be unreadable.
 func (c *Cluster) ListProblems() []string {
 	problems := append([]string{}, c.observedProblems...)
+	if reportCount, description := c.describeSecondHistory(); reportCount > c.Log.ByzantineCount {
+		problems = append(problems, description)
+	}
 	// A client's configuration can omit validators, which may then be ready.
 	unlistedCount := max(c.Log.Committee.GetSize()-len(c.Endpoints), 0)
 	if quorumSize := c.Log.Committee.GetQuorumSize(); c.ReadyCount == 0 {
@@ -160,6 +163,9 @@ func (c *Cluster) ListProblems() []string {
 func (c *Cluster) ListWarnings() []string {
 	warnings := append([]string{}, slices.Concat(c.listLossWarnings(), c.listZoneWarnings(), c.listJudgeWarnings())...)
 	addWarning := func(format string, arguments ...any) { warnings = append(warnings, fmt.Sprintf(format, arguments...)) }
+	if reportCount, description := c.describeSecondHistory(); reportCount > 0 && reportCount <= c.Log.ByzantineCount {
+		warnings = append(warnings, description)
+	}
 	outages := c.Reference.GetOutage()
 	for _, outage := range outages.GetOutages() {
 		advice := ""

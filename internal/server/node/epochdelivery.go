@@ -75,10 +75,12 @@ func (n *node) deliverEpochsTo(ctx context.Context, peer int) bool {
 
 // handleEpochFork reports a second proof of a known epoch. It stops nothing, because the keys of an earlier committee suffice to sign one.
 func (n *node) handleEpochFork(cause error) {
+	proof := fmt.Errorf("%w: %w", consensus.ErrForked, cause)
+	if n.forks != nil { // Inspect has no record.
+		n.forks.addProof(proof)
+	}
 	if backend := n.backend.Load(); backend != nil {
-		backend.Post(func() { backend.Replica.RecordFork(fmt.Errorf("%w: %w", consensus.ErrForked, cause)) })
-	} else {
-		n.logger.Error("a peer has another history", "error", cause)
+		backend.Post(func() { backend.Replica.RecordFork(proof) })
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,11 +28,17 @@ func loadStoppedNode(config Config) (*node, error) {
 	return n, err
 }
 
-// useDataState calls use with the state and the last block height of the data directory, and holds its lock meanwhile. An empty one has no state.
-func (n *node) useDataState(use func(location safety.Location, state *pb.SafetyState, storedHeight uint64) error) error {
+// storedData is an open data directory. An empty one has no store and no state.
+type storedData struct {
+	store *storage.Store
+	storage.Recovered
+}
+
+// useDataState calls use with the content of the data directory, and holds its lock meanwhile.
+func (n *node) useDataState(use func(location safety.Location, data storedData) error) error {
 	location := n.config.LocateSafetyFile(n.fileSystem, n.log.ID, n.record.GetName())
 	if !storage.HasIdentity(n.fileSystem, n.config.DataDirectory) {
-		return use(location, nil, 0)
+		return use(location, storedData{})
 	}
 	if n.record == nil {
 		return fmt.Errorf("key_file %s is not the key of a validator in the epochs of data_directory %s", n.config.KeyFile, n.config.DataDirectory)
@@ -40,7 +47,7 @@ func (n *node) useDataState(use func(location safety.Location, state *pb.SafetyS
 	if err != nil {
 		return err
 	}
-	return errors.Join(use(location, recovered.Safety, store.GetHighestBlockHeight()), store.Close())
+	return errors.Join(use(location, storedData{store, *recovered}), store.Close())
 }
 
 // Format creates the blank safety file of a stopped validator whose key has signed nothing in the log, and returns its path.
@@ -50,8 +57,8 @@ func Format(config Config) (path string, err error) {
 	if err != nil {
 		return "", err
 	}
-	err = n.useDataState(func(location safety.Location, state *pb.SafetyState, _ uint64) error {
-		if hasVoted(state) {
+	err = n.useDataState(func(location safety.Location, data storedData) error {
+		if hasVoted(data.Safety) {
 			return fmt.Errorf("data_directory %s shows that %s has signed; if that data is its latest, add --from-data", config.DataDirectory, location.Name)
 		}
 		if !location.IsEmpty() {
@@ -67,7 +74,7 @@ func Format(config Config) (path string, err error) {
 // It refuses if receipt shows an entry that the data lacks, or the watermark directory a block. It never changes an intact safety file.
 // receipt may be nil only if the data has no entry.
 func FormatFromData(config Config, receipt *pb.Certificate) (path string, err error) {
-	return copyDataState(config, func(log *genesis.Log, state *pb.SafetyState) error { return checkReceipt(log, state, receipt) })
+	return copyDataState(config, func(log *genesis.Log, data storedData) error { return checkReceipt(log, data, receipt) })
 }
 
 // FormatFromEarlyData is FormatFromData without a receipt, for a caller that manages all validators of the log.
@@ -78,29 +85,33 @@ func FormatFromEarlyData(config Config) error {
 	if err != nil || version == 0 || version >= firstConvertedVersion {
 		return err
 	}
-	_, err = copyDataState(config, func(*genesis.Log, *pb.SafetyState) error { return nil })
+	_, err = copyDataState(config, func(*genesis.Log, storedData) error { return nil })
 	return err
 }
 
-func copyDataState(config Config, checkState func(*genesis.Log, *pb.SafetyState) error) (path string, err error) {
+func copyDataState(config Config, checkData func(*genesis.Log, storedData) error) (path string, err error) {
 	n, err := loadStoppedNode(config)
 	if err != nil {
 		return "", err
 	}
-	err = n.useDataState(func(location safety.Location, state *pb.SafetyState, storedHeight uint64) error {
+	err = n.useDataState(func(location safety.Location, data storedData) error {
+		state := data.Safety
 		if state == nil {
 			return fmt.Errorf("data_directory %s has no voting state", config.DataDirectory)
 		}
 		// A start copies later certificates from the safety file and from peers into the state.
-		if height := safety.GetCertifiedHeight(n.log, state); height > storedHeight {
+		if height, storedHeight := safety.GetCertifiedHeight(n.log, state), data.store.GetHighestBlockHeight(); height > storedHeight {
 			return fmt.Errorf("data_directory has the certificate of block %d, but ends at block %d; if it is a backup that has been started since, restore it again", height, storedHeight)
+		}
+		if trusted := state.GetTrustedCheckpoints(); len(trusted) > 0 {
+			return fmt.Errorf("data_directory has not regained the %d entries that the validator has held; if it is a backup that has been started since, restore it again", trusted[0].GetLogSize())
 		}
 		existing, err := safety.Read(location)
 		if err != nil && !safety.IsAbsent(err) {
 			return err
 		}
 		path = location.GetPath()
-		err = cmp.Or(checkState(n.log, state), checkExistingFile(n.log, state, existing), checkEarlierWatermark(n.log, state, location))
+		err = cmp.Or(checkData(n.log, data), checkExistingFile(n.log, state, existing), checkEarlierWatermark(n.log, state, location))
 		if err == nil && existing == nil {
 			_, err = safety.Create(location, n.log, state)
 		}
@@ -113,8 +124,9 @@ func getCertifiedLogSize(log *genesis.Log, state *pb.SafetyState) uint64 {
 	return max(state.GetCertificates().GetHighestCertificate().GetHeader().GetCheckpoint().GetLogSize(), log.Committee.Origin.GetLogSize())
 }
 
-// checkReceipt returns an error unless state has the entries of the receipt's checkpoint.
-func checkReceipt(log *genesis.Log, state *pb.SafetyState, receipt *pb.Certificate) error {
+// checkReceipt returns an error unless data has the entries of the receipt's checkpoint.
+func checkReceipt(log *genesis.Log, data storedData, receipt *pb.Certificate) error {
+	state := data.Safety
 	logSize := getCertifiedLogSize(log, state)
 	if receipt == nil {
 		if logSize > 0 {
@@ -130,7 +142,41 @@ func checkReceipt(log *genesis.Log, state *pb.SafetyState, receipt *pb.Certifica
 	if header.GetCheckpoint().GetLogSize() > logSize && !bytes.Equal(header.GetParentId(), certifiedID[:]) {
 		return fmt.Errorf("the receipt covers %d entries, but data_directory has %d", header.GetCheckpoint().GetLogSize(), logSize)
 	}
-	return nil
+	return data.checkHistory(log, header)
+}
+
+// checkHistory returns an error unless the stored chain or tree proves that the log begins with the checkpoint of the certified header.
+func (d storedData) checkHistory(log *genesis.Log, certified *pb.BlockHeader) error {
+	expected := certified.GetCheckpoint()
+	hasEntries := func(checkpoint *pb.Checkpoint) bool {
+		return checkpoint.GetLogSize() == expected.GetLogSize() && bytes.Equal(checkpoint.GetLogRoot(), expected.GetLogRoot())
+	}
+	if expected.GetLogSize() <= d.store.GetLogSize() {
+		root, err := d.store.GetRoot(expected.GetLogSize())
+		if err != nil {
+			return fmt.Errorf("data_directory lacks the hashes of the receipt's %d entries, so --receipt must name a later receipt: %w", expected.GetLogSize(), err)
+		}
+		if bytes.Equal(root, expected.GetLogRoot()) {
+			return nil
+		}
+	} else if hasEntries(log.Committee.Origin) || slices.ContainsFunc(d.listCertifiedChain(), func(header *pb.BlockHeader) bool {
+		id := signing.HashBlockHeader(header) // The ancestors of a block determine its checkpoint.
+		return hasEntries(header.GetCheckpoint()) || bytes.Equal(id[:], certified.GetParentId())
+	}) {
+		return nil
+	}
+	return fmt.Errorf("the log in data_directory does not begin with the receipt's %d entries, so it is damaged or has a second history (docs/operations/backup.md)", expected.GetLogSize())
+}
+
+// listCertifiedChain returns the header of the highest certified block, and those of its stored ancestors above the snapshot.
+func (d storedData) listCertifiedChain() (headers []*pb.BlockHeader) {
+	for header := d.Safety.GetCertificates().GetHighestCertificate().GetHeader(); header != nil; {
+		headers = append(headers, header)
+		parentID, _ := signing.DecodeDigest(header.GetParentId()) // No block has the zero digest.
+		parent, _ := d.store.GetRecoveredBlock(parentID)          // The chain ends at a missing block.
+		header = parent.GetHeader()
+	}
+	return headers
 }
 
 // checkExistingFile returns an error if existing, the state in an intact safety file or nil, has a certified block that state lacks.

@@ -47,9 +47,10 @@ type node struct {
 	config     Config
 	fileSystem vfs.FS
 	logger     *slog.Logger
-	// probeBaseline and recoveries outlast the epoch.
+	// probeBaseline, recoveries and forks outlast the epoch.
 	probeBaseline *probe.Baseline
 	recoveries    *health.RecoveryTracker
+	forks         *forkRecord
 	// log is the start of the epoch.
 	log *genesis.Log
 	// record is the result of selectKey.
@@ -109,13 +110,14 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 	agentCalls := newAgentCalls()
 	defer agentCalls.closeRouters()
 	var earlierSessions sessionHistory
-	recoveries := health.NewRecoveryTracker()
+	recoveries, forks := health.NewRecoveryTracker(), loadForkRecord(config, fileSystem, logger)
+	defer forks.writes.Wait()
 	for err == nil && ctx.Err() == nil {
 		var n *node
 		if n, err = newNode(config, log, fileSystem, monitor, logger); err == nil {
 			n.watermarkMemory, n.watermarkQueue, n.probeBaseline = watermarkMemory, watermarkQueue, probeBaseline
 			n.abandonedArchiveWrites, n.earlierSessions, n.recoveries = abandonedArchiveWrites, earlierSessions, recoveries
-			n.agentCalls = agentCalls
+			n.agentCalls, n.forks = agentCalls, forks
 			// SetSource shares n with the monitor's goroutines, so it follows all assignments.
 			if monitor != nil {
 				monitor.SetSource(n.takeSample)
@@ -243,7 +245,7 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 		Log:        log, LatestLog: latestLog, Name: record.GetName(), Key: n.key, Logger: n.logger, MemoryBytes: n.memoryBudgetBytes,
 		GetBackend: n.backend.Load, CheckStorage: n.checkWatermarkDisk, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
 		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, Escalations: n.escalations,
-		JudgeUsage: n.judgeUsage, Shadow: n.shadow,
+		JudgeUsage: n.judgeUsage, Shadow: n.shadow, GetSecondHistory: func() string { return n.forks.getDescription() },
 		HasRecovered: func(now time.Time, lineage string) bool {
 			return n.recoveries.HasRecovered(now, lineage, n.listDomains())
 		},

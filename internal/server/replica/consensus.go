@@ -104,8 +104,7 @@ func (r *Replica) applyEffects() (hasExecuted bool) {
 		case consensus.RequestSnapshot:
 			r.snapshots.DownloadSnapshot(effect.Checkpoint)
 		case consensus.Halt:
-			r.executor.SetCertificate(nil) // Otherwise the current Tick would publish a view again.
-			r.environment.Fail(addHaltRemedy(effect.Cause))
+			r.halt(addHaltRemedy(effect.Cause))
 		}
 	}
 	return hasExecuted
@@ -160,6 +159,7 @@ func (r *Replica) setCertificate(certificate *pb.QuorumCertificate) {
 		r.endEpoch(certificate)
 	}
 	r.executor.SetCertificate(certificate)
+	r.holdCertificate(certificate)
 }
 
 func (r *Replica) enterTerm(term uint64, leader int) {

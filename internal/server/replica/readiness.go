@@ -61,7 +61,7 @@ func (r *Replica) checkProgress() error {
 // IsParticipating reports whether the replica may send ballots: it has recovered, is not behind, and the epoch has not ended.
 // A replica whose block votes wait for a stalled safety file sends none, because it would count toward the quorum margin.
 func (r *Replica) IsParticipating() bool {
-	if r.core == nil || r.finalized.HasEpochEnded() {
+	if r.core == nil || r.haltCause != nil || r.finalized.HasEpochEnded() {
 		return false
 	}
 	status := r.core.GetStatus()

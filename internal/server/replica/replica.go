@@ -82,6 +82,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Fail reports a storage failure. The owner must stop the loop, reopen the store and start a new Replica.
 	Fail func(error)
+	// ReportFork, if not nil, receives the description of each proof that the log has a second history.
+	ReportFork func(proof error)
 	// EndEpoch delivers the proof of the next epoch. The owner must stop the loop, save the proof and start anew.
 	EndEpoch func(*pb.EpochProof)
 	// ObserveEntries, if not nil, receives the entries of each block that is executed after the replica has caught up.
@@ -107,7 +109,7 @@ type Config struct {
 //	draining  isDraining                                 possibly            no
 //	ended     finalized.HasEpochEnded()                  no                  no
 //
-// A replica moves freely among ready, behind and stalled. It never returns to them from draining or ended.
+// A replica moves freely among ready, behind and stalled. It never returns to them from draining or ended, or after halt.
 type Replica struct {
 	config      Config
 	environment *environment.Environment
@@ -136,6 +138,7 @@ type Replica struct {
 	snapshots   *statesync.Snapshots
 	history     *statesync.HistoryRepair
 	shardRepair *statesync.ShardRepair
+	forks       *statesync.ForkProver
 
 	archive    *archive.Service
 	archiver   *archiver
@@ -155,6 +158,12 @@ type Replica struct {
 	tickAt time.Duration
 	// leaveEpoch is nil unless this replica leads, and waits for its followers to have the proof of the next epoch.
 	leaveEpoch func()
+	// replayedLogSize is the log size that the stored blocks gave at the start.
+	replayedLogSize uint64
+	// heldCertificate has the largest checkpoint that the replica has held, or is nil.
+	heldCertificate *pb.QuorumCertificate
+	// haltCause is set by halt.
+	haltCause error
 	// isDraining is set by Drain.
 	isDraining bool
 }
@@ -238,7 +247,11 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 	case *pb.PeerMessage_HandoverReport:
 		r.handovers.completed.Add(peer)
 	case *pb.PeerMessage_SyncRequest:
-		r.transfer.HandleRequest(peer, body.SyncRequest, r.snapshots)
+		if certificate := body.SyncRequest.GetForkCertificate(); certificate != nil {
+			r.forks.HandleCertificate(peer, certificate)
+		} else {
+			r.transfer.HandleRequest(peer, body.SyncRequest, r.snapshots)
+		}
 	case *pb.PeerMessage_SyncResponse:
 		r.transfer.HandleResponse(peer, body.SyncResponse)
 	}
@@ -286,6 +299,7 @@ func (r *Replica) runMaintenance() {
 	r.archiver.runMaintenance(r.getMissingEntries())
 	r.rationales.holder.RunMaintenance()
 	r.reportHandover()
+	r.announceFork()
 	r.Tick()
 	r.config.Scheduler.RunAfter(environment.MaintenanceInterval, r.runMaintenance)
 }

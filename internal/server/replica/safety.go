@@ -34,6 +34,7 @@ func (r *Replica) restoreSafetyFile() {
 	}
 	state, minHeight := r.config.SafetyFile.GetInitialState()
 	r.core.RestoreSafetyFile(state)
+	r.holdState(state)
 	setMinHeight := func() {
 		height, err := r.watermark.getMinHeight()
 		r.core.SetMinHeight(max(height, minHeight), err)
@@ -75,6 +76,9 @@ func (r *Replica) RecordFork(cause error) { r.core.RecordFork(cause) }
 
 // checkRecovery returns the reason for which the replica signs nothing, or nil.
 func (r *Replica) checkRecovery() error {
+	if r.haltCause != nil {
+		return fmt.Errorf("%w: %w", ingress.ErrUnavailable, r.haltCause)
+	}
 	if err := r.core.CheckFork(); err != nil {
 		return fmt.Errorf("%w: %w", ingress.ErrUnavailable, addHaltRemedy(err))
 	}

@@ -8,10 +8,13 @@ func (r *Replica) publishView() {
 		r.adoptEpochProof()
 	}
 	certificate, current := r.finalized.GetCertificate(), r.GetView()
-	if certificate == nil || (current == nil && !r.IsParticipating() && !r.config.IsReadOnly) {
+	if certificate == nil || r.haltCause != nil || (current == nil && !r.IsParticipating() && !r.config.IsReadOnly) {
 		return
 	}
 	logSize := certificate.GetHeader().GetCheckpoint().GetLogSize()
+	if logSize > r.replayedLogSize && len(r.core.ListTrustedCheckpoints()) > 0 { // The fetched entries may be of a second history.
+		return
+	}
 	if r.config.IsReadOnly && !r.archive.LoadLaterAnchor(logSize, r.publishView) {
 		return
 	}

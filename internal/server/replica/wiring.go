@@ -34,13 +34,15 @@ func (r *Replica) restoreState() (*pb.ArchiveProgress, error) {
 
 	syncConfig := statesync.Config{
 		Environment: r.environment, Finalized: r.finalized, Syncer: r.syncer, IsParticipating: r.IsParticipating,
-		RepairShard: r.repairShard, InstallLedger: r.installLedger,
-		GetArchive:        r.GetArchive,
-		AwaitsEvidence:    func() bool { return r.voter.AwaitsEvidence() },
-		VerifyStoredShard: func(entry *pb.Entry, done func(bool)) { r.evidence.VerifyStoredShard(entry, done) },
+		RepairShard: r.repairShard, InstallLedger: r.installLedger, Halt: r.halt, ReportFork: r.reportFork,
+		ListTrustedCheckpoints: func() []*pb.Checkpoint { return r.core.ListTrustedCheckpoints() },
+		GetArchive:             r.GetArchive,
+		AwaitsEvidence:         func() bool { return r.voter.AwaitsEvidence() },
+		VerifyStoredShard:      func(entry *pb.Entry, done func(bool)) { r.evidence.VerifyStoredShard(entry, done) },
 	}
 	r.transfer, r.shardRepair = statesync.NewTransfer(syncConfig), statesync.NewShardRepair(syncConfig)
 	r.history = statesync.NewHistoryRepair(syncConfig, r.transfer, r.shardRepair)
+	r.forks = statesync.NewForkProver(syncConfig, r.transfer)
 	r.snapshots = statesync.NewSnapshots(syncConfig, r.transfer, r.shardRepair)
 	restored, progress, err := r.snapshots.Restore(config.Recovered.SnapshotParts)
 	if err != nil {
@@ -68,6 +70,9 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 		IsParticipating: r.IsParticipating, IsKeyUnused: keys.IsKeyUnused, RepairShards: r.shardRepair.AddRange,
 		ConfirmUndecided: func(attempt *pb.Attempt, proposalID signing.Digest, attestedAtMs int64, done func(bool)) {
 			r.ingress.ConfirmUndecided(attempt, proposalID, attestedAtMs, done)
+		},
+		ConfirmShardKept: func(attemptID, root signing.Digest, done func(bool)) {
+			r.archiver.confirmShardKept(attemptID, root, done)
 		},
 		Judge: r.config.Judge, CancelJudge: r.config.CancelJudge, ObserveJudgment: r.prober.observeJudgment, GetJudgeConcurrency: r.getJudgeConcurrency,
 		HasDependentJudgeCalls: r.config.HasDependentJudgeCalls,

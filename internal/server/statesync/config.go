@@ -25,6 +25,12 @@ type Config struct {
 	AwaitsEvidence func() bool
 	// GetArchive may be called once the ledger is restored.
 	GetArchive func() *archive.Service
+	// ListTrustedCheckpoints is that of consensus.Core.
+	ListTrustedCheckpoints func() []*pb.Checkpoint
+	// Halt stops the replica for a cause that wraps consensus.ErrForked.
+	Halt func(cause error)
+	// ReportFork receives the description of a proof that the log has a second history.
+	ReportFork func(proof error)
 	// InstallLedger receives the ledger of a downloaded snapshot, once that is durable.
 	InstallLedger func(*ledger.Ledger)
 }

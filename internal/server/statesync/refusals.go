@@ -12,14 +12,10 @@ import (
 
 // Only the validator that downloads a snapshot compares two logs. It announces a refusal, so that the holders of the other log report it too.
 
-const (
-	// forkExitDelay lets the announcement of a fork leave before the process ends.
-	forkExitDelay = time.Second
-	// peerRefusalLifetime ends a refusal for a missing proof that the peer no longer repeats.
-	peerRefusalLifetime = 4 * proofRefusalInterval
-)
+// peerRefusalLifetime ends a refusal for a missing proof that the peer no longer repeats.
+const peerRefusalLifetime = 4 * proofRefusalInterval
 
-var errUnproven = errors.New("the log has a second history, or the object stores are unreadable; check it with 'declog audit --receipt' (docs/operations/backup.md)")
+var errUnproven = errors.New("the log has a second history, or the object stores are unreadable, or retention has deleted the hashes; check it with 'declog audit --receipt' (docs/operations/backup.md)")
 
 type peerRefusal struct {
 	isForked   bool
@@ -34,7 +30,7 @@ func (s *Snapshots) refuseSnapshot(cause error) {
 	request := &pb.SyncRequest{Body: &pb.SyncRequest_SnapshotRefusal{SnapshotRefusal: refusal}}
 	s.config.Network.Broadcast(runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_SyncRequest{SyncRequest: request}})
 	if refusal.GetIsForked() {
-		s.config.Scheduler.RunAfter(forkExitDelay, func() { s.config.Fail(cause) })
+		s.config.Halt(cause)
 	}
 }
 

@@ -40,12 +40,6 @@ type Snapshots struct {
 	isSaving    bool
 	// durableHeight and durableLogSize describe the snapshot that a restart would find.
 	durableHeight, durableLogSize uint64
-	// earlierCheckpoint is the largest one among the store's certificates of earlier epochs, or nil.
-	earlierCheckpoint *pb.Checkpoint
-	// earlierTimeMs is the ledger time of the stored data of earlier epochs, and earlierTimestamps has
-	// each validator's greatest timestamp in their blocks.
-	earlierTimeMs     int64
-	earlierTimestamps map[uint32]int64
 	// refusal is the cause for which the replica does not install target, or nil.
 	refusal      error
 	peerRefusals map[int]peerRefusal
@@ -57,7 +51,7 @@ type Snapshots struct {
 
 // NewSnapshots returns a Snapshots that downloads through transfer, and saves the queue of shardRepair.
 func NewSnapshots(config Config, transfer *Transfer, shardRepair *ShardRepair) *Snapshots {
-	return &Snapshots{config: config, transfer: transfer, shardRepair: shardRepair, earlierTimestamps: map[uint32]int64{}, peerRefusals: map[int]peerRefusal{}}
+	return &Snapshots{config: config, transfer: transfer, shardRepair: shardRepair, peerRefusals: map[int]peerRefusal{}}
 }
 
 // Restore returns the ledger and the archive's progress from the stored snapshot, which may have no parts.
@@ -85,7 +79,7 @@ func (s *Snapshots) Restore(storedParts [][]byte) (*ledger.Ledger, *pb.ArchivePr
 	case other.Epoch > s.config.Log.GetEpoch():
 		return nil, nil, ErrLaterEpoch
 	default:
-		restored, s.durableLogSize, s.earlierTimeMs = ledger.New(s.config.Log), other.LogSize, other.TimeMs
+		restored, s.durableLogSize = ledger.New(s.config.Log), other.LogSize
 	}
 	progress, err := s.shardRepair.decodeQueue(storedParts[lastIndex], s.durableLogSize)
 	return restored, progress, err

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -49,6 +50,14 @@ func (m *manifest) encode() []byte {
 
 func (m *manifest) getEnd() Position { return Position{m.LogSize, m.Height + 1} }
 
+func (m *manifest) computeCheckpoint() (*pb.Checkpoint, error) {
+	root, err := computeRoot(m.LogSize, m.Frontier)
+	if err != nil {
+		return nil, fmt.Errorf("frontier of manifest %d: %w", m.Generation, err)
+	}
+	return &pb.Checkpoint{Height: m.Height, LogSize: m.LogSize, LogRoot: root}, nil
+}
+
 func formatManifestName(generation uint64) string {
 	return manifestPrefix + formatFileNumber(generation)
 }
@@ -81,26 +90,28 @@ type snapshotDirectory struct {
 }
 
 // loadSnapshot selects the newest manifest whose parts are intact, and returns those parts. If there
-// is none, current describes genesis, with the log position of the newest readable manifest.
-func (d *snapshotDirectory) loadSnapshot(logger *slog.Logger) ([][]byte, error) {
+// is none, current describes genesis, with the log position of the newest readable manifest. checkpoint is Recovered.Checkpoint.
+func (d *snapshotDirectory) loadSnapshot(logger *slog.Logger) (parts [][]byte, checkpoint *pb.Checkpoint, err error) {
 	generations, err := d.listGenerations()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	d.current, d.nextGeneration = &manifest{}, 1
 	for _, generation := range slices.Backward(generations) {
 		d.nextGeneration = max(d.nextGeneration, generation+1)
 		candidate, err := d.readManifest(generation)
-		var parts [][]byte
+		if err == nil && checkpoint == nil {
+			checkpoint, err = candidate.computeCheckpoint()
+		}
 		if err == nil {
 			parts, err = d.readParts(candidate.PartNames)
 		}
 		if err == nil {
 			d.setCurrent(candidate, parts)
-			return parts, nil
+			return parts, checkpoint, nil
 		}
 		if !isDataLoss(err) {
-			return nil, err
+			return nil, nil, err
 		}
 		logger.Error("skipping a damaged snapshot", "generation", generation, "error", err)
 		if candidate != nil && d.current.Generation == 0 {
@@ -109,7 +120,7 @@ func (d *snapshotDirectory) loadSnapshot(logger *slog.Logger) ([][]byte, error) 
 			d.current = candidate
 		}
 	}
-	return nil, nil
+	return nil, checkpoint, nil
 }
 
 func (d *snapshotDirectory) listGenerations() ([]uint64, error) {

@@ -51,6 +51,8 @@ type Recovered struct {
 	// BlockIDs names the blocks above the snapshot, in ascending order of height. Orphans and holes are possible.
 	// The blocks need not fit in memory together, so Store.GetRecoveredBlock reads them one at a time.
 	BlockIDs []signing.Digest
+	// Checkpoint has the height, log size and root of the newest readable manifest, even if its snapshot is damaged. It is nil without one.
+	Checkpoint *pb.Checkpoint
 	// Safety is the latest intact state, or nil.
 	Safety *pb.SafetyState
 	// DamagedRecords counts the unreadable log regions that were skipped before intact records.
@@ -146,7 +148,7 @@ func (s *Store) loadDirectory(options Options) (*Recovered, error) {
 	if err := errors.Join(root.sync(), s.snapshots.directory.sync()); err != nil {
 		return nil, err
 	}
-	parts, err := s.snapshots.loadSnapshot(s.logger)
+	parts, checkpoint, err := s.snapshots.loadSnapshot(s.logger)
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +163,7 @@ func (s *Store) loadDirectory(options Options) (*Recovered, error) {
 	if err != nil {
 		return nil, err
 	}
-	recovered.SnapshotParts = parts
+	recovered.SnapshotParts, recovered.Checkpoint = parts, checkpoint
 	return recovered, nil
 }
 

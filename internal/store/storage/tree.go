@@ -31,6 +31,14 @@ func newTree(logSize uint64, frontier [][]byte) (*compact.Range, error) {
 	return newRange(0, logSize, frontier)
 }
 
+func computeRoot(logSize uint64, frontier [][]byte) ([]byte, error) {
+	tree, err := newTree(logSize, frontier)
+	if err != nil {
+		return nil, err
+	}
+	return tree.GetRootHash(nil)
+}
+
 // getLastLeaf returns the index of the entry that completes node. Repairing that entry rewrites the node.
 func getLastLeaf(node compact.NodeID) uint64 {
 	_, end := node.Coverage()
@@ -101,6 +109,15 @@ func (s *Store) GetNodes(nodes []compact.NodeID) ([][]byte, error) {
 		}
 		return s.readNodes(nodes)
 	})
+}
+
+// GetRoot returns the root of the first logSize entries.
+func (s *Store) GetRoot(logSize uint64) ([]byte, error) {
+	frontier, err := s.GetNodes(compact.RangeNodes(0, logSize, nil))
+	if err != nil {
+		return nil, err
+	}
+	return computeRoot(logSize, frontier)
 }
 
 func (s *Store) checkLogSize(logSize uint64) error {

@@ -1636,8 +1636,10 @@ type GetStatusResponse struct {
 	JudgeFault string `protobuf:"bytes,110,opt,name=judge_fault,json=judgeFault,proto3" json:"judge_fault,omitempty"`
 	// The faults of single endpoints, while another one works.
 	DegradedJudgeEndpoints []string `protobuf:"bytes,111,rep,name=degraded_judge_endpoints,json=degradedJudgeEndpoints,proto3" json:"degraded_judge_endpoints,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Describes a proof that the validator has received of a second history of the log, or is empty.
+	SecondHistory string `protobuf:"bytes,120,opt,name=second_history,json=secondHistory,proto3" json:"second_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1871,6 +1873,13 @@ func (x *GetStatusResponse) GetDegradedJudgeEndpoints() []string {
 		return x.DegradedJudgeEndpoints
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetSecondHistory() string {
+	if x != nil {
+		return x.SecondHistory
+	}
+	return ""
 }
 
 // ResourceUsage holds the counters of a validator process since its start.
@@ -2552,7 +2561,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\xb7\t\n" +
+	"\x10GetStatusRequest\"\xde\t\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -2584,7 +2593,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x0fpending_heights\x18[ \x01(\v2\x15.declog.v1.IndexRangeR\x0ependingHeights\x12\x1f\n" +
 	"\vjudge_fault\x18n \x01(\tR\n" +
 	"judgeFault\x128\n" +
-	"\x18degraded_judge_endpoints\x18o \x03(\tR\x16degradedJudgeEndpoints\"\xda\x02\n" +
+	"\x18degraded_judge_endpoints\x18o \x03(\tR\x16degradedJudgeEndpoints\x12%\n" +
+	"\x0esecond_history\x18x \x01(\tR\rsecondHistory\"\xda\x02\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12,\n" +

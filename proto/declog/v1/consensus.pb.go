@@ -1269,8 +1269,11 @@ type SafetyState struct {
 	Epoch     uint64         `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// As in Timeout, for the highest of certificates.
 	PendingPayloadDigest []byte `protobuf:"bytes,6,opt,name=pending_payload_digest,json=pendingPayloadDigest,proto3" json:"pending_payload_digest,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Checkpoints that the replica held before a start, and that its log has not reached again. While there is one,
+	// certificates may be those of another history.
+	TrustedCheckpoints []*Checkpoint `protobuf:"bytes,7,rep,name=trusted_checkpoints,json=trustedCheckpoints,proto3" json:"trusted_checkpoints,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SafetyState) Reset() {
@@ -1334,6 +1337,13 @@ func (x *SafetyState) GetEpoch() uint64 {
 func (x *SafetyState) GetPendingPayloadDigest() []byte {
 	if x != nil {
 		return x.PendingPayloadDigest
+	}
+	return nil
+}
+
+func (x *SafetyState) GetTrustedCheckpoints() []*Checkpoint {
+	if x != nil {
+		return x.TrustedCheckpoints
 	}
 	return nil
 }
@@ -1432,14 +1442,15 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\tvalidator\x18\x03 \x01(\tR\tvalidator\x12\x1d\n" +
 	"\n" +
 	"slot_bytes\x18\x04 \x01(\x04R\tslotBytes\x12,\n" +
-	"\x05state\x18\x05 \x01(\v2\x16.declog.v1.SafetyStateR\x05state\"\x82\x02\n" +
+	"\x05state\x18\x05 \x01(\v2\x16.declog.v1.SafetyStateR\x05state\"\xca\x02\n" +
 	"\vSafetyState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12=\n" +
 	"\fcertificates\x18\x02 \x01(\v2\x19.declog.v1.CertificateSetR\fcertificates\x127\n" +
 	"\n" +
 	"voted_view\x18\x03 \x01(\v2\x18.declog.v1.ConsensusViewR\tvotedView\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x124\n" +
-	"\x16pending_payload_digest\x18\x06 \x01(\fR\x14pendingPayloadDigestJ\x04\b\x05\x10\x06R\x0funcounted_drawsB\x9e\x01\n" +
+	"\x16pending_payload_digest\x18\x06 \x01(\fR\x14pendingPayloadDigest\x12F\n" +
+	"\x13trusted_checkpoints\x18\a \x03(\v2\x15.declog.v1.CheckpointR\x12trustedCheckpointsJ\x04\b\x05\x10\x06R\x0funcounted_drawsB\x9e\x01\n" +
 	"\rcom.declog.v1B\x0eConsensusProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -1476,6 +1487,7 @@ var file_declog_v1_consensus_proto_goTypes = []any{
 	(*SafetyState)(nil),          // 16: declog.v1.SafetyState
 	(*Block)(nil),                // 17: declog.v1.Block
 	(*QuorumCertificate)(nil),    // 18: declog.v1.QuorumCertificate
+	(*Checkpoint)(nil),           // 19: declog.v1.Checkpoint
 }
 var file_declog_v1_consensus_proto_depIdxs = []int32{
 	3,  // 0: declog.v1.ConsensusMessage.proposal:type_name -> declog.v1.BlockProposal
@@ -1507,11 +1519,12 @@ var file_declog_v1_consensus_proto_depIdxs = []int32{
 	16, // 26: declog.v1.SafetyRecord.state:type_name -> declog.v1.SafetyState
 	9,  // 27: declog.v1.SafetyState.certificates:type_name -> declog.v1.CertificateSet
 	2,  // 28: declog.v1.SafetyState.voted_view:type_name -> declog.v1.ConsensusView
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	19, // 29: declog.v1.SafetyState.trusted_checkpoints:type_name -> declog.v1.Checkpoint
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_consensus_proto_init() }

@@ -497,6 +497,7 @@ type SyncRequest struct {
 	//	*SyncRequest_Blocks
 	//	*SyncRequest_Consistency
 	//	*SyncRequest_SnapshotRefusal
+	//	*SyncRequest_ForkCertificate
 	Body          isSyncRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -591,6 +592,15 @@ func (x *SyncRequest) GetSnapshotRefusal() *SnapshotRefusal {
 	return nil
 }
 
+func (x *SyncRequest) GetForkCertificate() *QuorumCertificate {
+	if x != nil {
+		if x, ok := x.Body.(*SyncRequest_ForkCertificate); ok {
+			return x.ForkCertificate
+		}
+	}
+	return nil
+}
+
 type isSyncRequest_Body interface {
 	isSyncRequest_Body()
 }
@@ -616,6 +626,11 @@ type SyncRequest_SnapshotRefusal struct {
 	SnapshotRefusal *SnapshotRefusal `protobuf:"bytes,6,opt,name=snapshot_refusal,json=snapshotRefusal,proto3,oneof"`
 }
 
+type SyncRequest_ForkCertificate struct {
+	// A certificate of the sender's history, which has found a second one. It has no response.
+	ForkCertificate *QuorumCertificate `protobuf:"bytes,7,opt,name=fork_certificate,json=forkCertificate,proto3,oneof"`
+}
+
 func (*SyncRequest_SnapshotParts) isSyncRequest_Body() {}
 
 func (*SyncRequest_Entries) isSyncRequest_Body() {}
@@ -625,6 +640,8 @@ func (*SyncRequest_Blocks) isSyncRequest_Body() {}
 func (*SyncRequest_Consistency) isSyncRequest_Body() {}
 
 func (*SyncRequest_SnapshotRefusal) isSyncRequest_Body() {}
+
+func (*SyncRequest_ForkCertificate) isSyncRequest_Body() {}
 
 // SnapshotRefusal reports that the sender keeps its log instead of a certified snapshot that may not extend it.
 type SnapshotRefusal struct {
@@ -1135,7 +1152,7 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\x11ConfigurationPoll\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x10\n" +
-	"\x0eHandoverReport\"\x81\x03\n" +
+	"\x0eHandoverReport\"\xcc\x03\n" +
 	"\vSyncRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12H\n" +
@@ -1143,7 +1160,8 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\aentries\x18\x03 \x01(\v2\x1c.declog.v1.EntryRangeRequestH\x00R\aentries\x126\n" +
 	"\x06blocks\x18\x04 \x01(\v2\x1c.declog.v1.BlockRangeRequestH\x00R\x06blocks\x12F\n" +
 	"\vconsistency\x18\x05 \x01(\v2\".declog.v1.ProveConsistencyRequestH\x00R\vconsistency\x12G\n" +
-	"\x10snapshot_refusal\x18\x06 \x01(\v2\x1a.declog.v1.SnapshotRefusalH\x00R\x0fsnapshotRefusalB\x06\n" +
+	"\x10snapshot_refusal\x18\x06 \x01(\v2\x1a.declog.v1.SnapshotRefusalH\x00R\x0fsnapshotRefusal\x12I\n" +
+	"\x10fork_certificate\x18\a \x01(\v2\x1c.declog.v1.QuorumCertificateH\x00R\x0fforkCertificateB\x06\n" +
 	"\x04body\".\n" +
 	"\x0fSnapshotRefusal\x12\x1b\n" +
 	"\tis_forked\x18\x01 \x01(\bR\bisForked\"[\n" +
@@ -1226,8 +1244,9 @@ var file_declog_v1_peer_proto_goTypes = []any{
 	(*ProbeAnswer)(nil),              // 23: declog.v1.ProbeAnswer
 	(*LoadReport)(nil),               // 24: declog.v1.LoadReport
 	(*ProveConsistencyRequest)(nil),  // 25: declog.v1.ProveConsistencyRequest
-	(*Block)(nil),                    // 26: declog.v1.Block
-	(*ProveConsistencyResponse)(nil), // 27: declog.v1.ProveConsistencyResponse
+	(*QuorumCertificate)(nil),        // 26: declog.v1.QuorumCertificate
+	(*Block)(nil),                    // 27: declog.v1.Block
+	(*ProveConsistencyResponse)(nil), // 28: declog.v1.ProveConsistencyResponse
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
 	12, // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
@@ -1255,15 +1274,16 @@ var file_declog_v1_peer_proto_depIdxs = []int32{
 	8,  // 22: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
 	25, // 23: declog.v1.SyncRequest.consistency:type_name -> declog.v1.ProveConsistencyRequest
 	4,  // 24: declog.v1.SyncRequest.snapshot_refusal:type_name -> declog.v1.SnapshotRefusal
-	11, // 25: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	26, // 26: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	10, // 27: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
-	27, // 28: declog.v1.SyncResponse.consistency:type_name -> declog.v1.ProveConsistencyResponse
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	26, // 25: declog.v1.SyncRequest.fork_certificate:type_name -> declog.v1.QuorumCertificate
+	11, // 26: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	27, // 27: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	10, // 28: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
+	28, // 29: declog.v1.SyncResponse.consistency:type_name -> declog.v1.ProveConsistencyResponse
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -1308,6 +1328,7 @@ func file_declog_v1_peer_proto_init() {
 		(*SyncRequest_Blocks)(nil),
 		(*SyncRequest_Consistency)(nil),
 		(*SyncRequest_SnapshotRefusal)(nil),
+		(*SyncRequest_ForkCertificate)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
