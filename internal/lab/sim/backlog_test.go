@@ -9,7 +9,28 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
-// The judges take longer than the settlement of a partition, and their backlog has over half of the hot window.
+// checkDiskDuringBacklog fills 3/4 of the hot window with proposals whose judges take longer than the settlement of a partition.
+func (s *simulation) checkDiskDuringBacklog(hotBytes uint64, isRestarted bool) error {
+	defer applyFault(s.nodes, func(n *node) { n.judgeLatency = time.Minute }, func(n *node) { n.judgeLatency = 0 })()
+	n := s.nodes[0]
+	s.bundleShape = workload.Incompressible
+	for n.getArchiveStatus().GetHotBytes() < hotBytes*3/4 {
+		s.submit(requestOptions{})
+		s.runFor(20 * time.Millisecond)
+	}
+	if isRestarted {
+		n.kill()
+		n.start()
+	}
+	for range 40 {
+		s.runFor(2 * time.Second)
+		if size := uint64(n.measureDisk()); size > hotBytes*9/8 {
+			return fmt.Errorf("%v uses %d bytes of disk for a window of %d", n, size, hotBytes)
+		}
+	}
+	return nil
+}
+
 func TestBacklogKeepsTheDiskWithinTheHotWindow(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		t.Run(fmt.Sprint("isRestarted=", isRestarted), func(t *testing.T) {
@@ -18,25 +39,9 @@ func TestBacklogKeepsTheDiskWithinTheHotWindow(t *testing.T) {
 				s.createGrowingCluster(committee{validatorCount: 4, retention: longRetention}, 0)
 				applyFault(s.nodes, func(n *node) { n.hotBytes = hotBytes }, nil)
 				s.startUntilCommit()
-				restoreJudges := applyFault(s.nodes, func(n *node) { n.judgeLatency = time.Minute }, func(n *node) { n.judgeLatency = 0 })
-				defer restoreJudges()
-				n := s.nodes[0]
-				s.bundleShape = workload.Incompressible
-				for n.getArchiveStatus().GetHotBytes() < hotBytes*3/4 {
-					s.submit(requestOptions{})
-					s.runFor(20 * time.Millisecond)
-				}
-				if isRestarted {
-					n.kill()
-					n.start()
-				}
-				for range 40 {
-					if s.runFor(2 * time.Second); n.measureDisk() > hotBytes*9/8 {
-						s.failf("%v uses %d bytes of disk for a window of %d", n, n.measureDisk(), hotBytes)
-					}
-				}
+				require.NoError(t, s.checkDiskDuringBacklog(hotBytes, isRestarted))
 				s.runUntilAnswered()
-				require.NoError(t, n.process.replica.GetIngress().CheckCapacity())
+				require.NoError(t, s.nodes[0].process.replica.GetIngress().CheckCapacity())
 			})
 		})
 	}

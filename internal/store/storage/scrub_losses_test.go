@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/filefault"
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
@@ -133,6 +134,22 @@ func TestUnreadableFileDoesNotPreventAStart(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A file with a corrupt inode can be neither opened nor replaced.
+func TestCorruptInodeOfASlotFileDoesNotPreventAStart(t *testing.T) {
+	h, files := newHistory(testHeight), vfs.NewMem()
+	h.writeDirectory(t, makeOptions(files, OpenMemoryIndex))
+	store, _, err := Open(makeOptions(errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if strings.HasPrefix(operation.Path, testDirectory+"/tree/"+formatFileNumber(0)) {
+			return syscall.EBADMSG
+		}
+		return nil
+	})), OpenMemoryIndex))
+	if err == nil {
+		require.NoError(t, store.Close())
+	}
+	knownbug.ExpectFailure(t, "V5-7", err, "write table tree")
 }
 
 func TestStartSkipsOnlyTheUnreadablePageOfASegment(t *testing.T) {
