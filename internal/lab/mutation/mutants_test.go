@@ -374,12 +374,27 @@ var mutants = []mutant{
 	},
 	{
 		"a snapshot extends the stored blocks of an earlier epoch",
-		[]patch{{"internal/server/statesync/consistency.go", "own = s.earlierCheckpoint", ""}},
+		[]patch{{"internal/server/statesync/consistency.go", "s.config.ListTrustedCheckpoints()...", "s.config.ListTrustedCheckpoints()[:0]..."}},
 		simPackage, "TestHolderOfTheFirstHistoryInstallsNoSnapshotOfTheSecond", "expected the refusal of the snapshot",
 	},
 	{
-		"only expired entries are replaced without a proof",
-		[]patch{{"internal/server/statesync/consistency.go", "ageMs >= s.config.Log.GetArchiveParameters().GetRetentionMs()", "ageMs != 0"}},
+		"a fetched chain reaches the trusted checkpoints",
+		[]patch{{"internal/protocol/consensus/trusted.go", " && !hasSameEntries(trusted, executed)", " && false"}},
+		simPackage, "TestDamagedValidatorRegainsOnlyItsOwnHistory", "the holder serves",
+	},
+	{
+		"the certificates in the data directory are trusted",
+		[]patch{{"internal/server/replica/replay.go", "r.core.TrustCheckpoints(checkpoint)", ""}},
+		simPackage, "TestDamagedValidatorRegainsOnlyItsOwnHistory", "the holder serves",
+	},
+	{
+		"trusted checkpoints outlast a restart",
+		[]patch{{"internal/protocol/consensus/core.go", "c.trusted,", "nil,"}},
+		simPackage, "TestDamagedValidatorRegainsOnlyItsOwnHistory", "the holder serves",
+	},
+	{
+		"entries whose hashes are deleted are not replaced without a proof",
+		[]patch{{"internal/server/statesync/consistency.go", "case size == 0:", "case size == 0, len(download.ledger.GetCatalog()) > 0 && size <= download.ledger.GetCatalog()[0].GetSubtreeFirstIndex():"}},
 		simPackage, "TestForkIsReportedIfTheFirstHistoryHasChangedTheEpoch", "the log has a second history, or",
 	},
 	{
