@@ -17,7 +17,9 @@ With `f` = 0, flawless judges get `r_l` = 0, and the inequality would leave no s
 | Committee | Before | After |
 |---|---|---|
 | 64 default judges | Minimums of 2, panels of 32 | Minimums of 2 or 3, panels of 32, 36 or 40 |
-| The same in the simulator, with uneven judges | At most 33 judge calls per proposal | 37.8 |
+| Valid commits with five liars in the worst lineage | 99.75% in the last lineage | 98.0% |
+| Valid commits without a zone and with five liars, of four and of three zones | 99.88% and 99.5% | 99.7% and 99.1% |
+| 64 default judges in the simulator, with uneven judges | At most 33 judge calls per proposal | 37.8 |
 | With four liars and eight validators down | At most 46 | 51.9 |
 | 16 validators | Minimums of 0, panels of 10 or 11 | Minimums of 1, no panels. Two stopped siblings stop commits, and 1.1% of the valid cases of one test miss a minimum |
 | 16 validators, one lineage with slow links | 70 decisions per second | 51, also with the stored panels |

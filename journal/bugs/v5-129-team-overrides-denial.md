@@ -10,4 +10,4 @@ Found by a model that tested calibration and reviewers.
 
 **Test.** The case "denied by the operators" of `TestTeamApprovesOnlyWhatTheEntryProvesEligible`, and `TestNoSpellingOfAParentSegmentIsInAScope`.
 
-**Cost.** One more key in the snapshot for each denial. The ledger knows no denial from before the upgrade, and a reworded change is another change; a restriction covers both. `review` learns of a denial only when the ledger refuses the approval.
+**Cost.** One more key in the snapshot for each denial. The ledger knows no denial from before the upgrade, and a reworded change is another change; a restriction covers both. `TestTeamOverridesNoDenialFromBeforeVersion5` is expected to fail. `review` learns of a denial only when the ledger refuses the approval.

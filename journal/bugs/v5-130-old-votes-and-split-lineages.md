@@ -6,7 +6,7 @@ Found by models that tested calibration and the manual, and by a model that revi
 
 **Cause.** Each absent or unknown input had its weakest meaning. The report counted only changed outcomes, and one lineage that endorses everything changes none while the others refuse.
 
-**Fix.** - Votes need `policy_digest` if the policy differs from that of the last profile, and `judge_version` if the change replaces a judge.
+**Fix.** - Votes need `policy_digest` if the policy differs from that of the last profile, and `judge_version` if the change replaces a judge, or an earlier one since the last profile changed the validators.
 - A candidate does not pass if it endorses most sampled refusals, and entries under an earlier policy leave its sample.
 - A new genesis or membership may not bring in a lineage or source that differs from another only in case.
 - Only `uncertain` and `justification_failed` are answers. An abstention without a reason counts as an endorsement, and any other as a failed call.
@@ -15,4 +15,4 @@ A profile for a lineage that endorses everything still installs, because `e` cov
 
 **Test.** `TestNewPolicyOrJudgeNeedsVotesThatNameIt`, `TestCandidateThatEndorsesTheRefusalsDoesNotPass`, `TestVerdictsUnderAnEarlierPolicyPassNoCandidate`, `TestNewValidatorsHideNoFaultDomain` and `TestOnlyAnAnswerOfTheJudgeCatchesAHarmfulCase`.
 
-**Cost.** Files of other tools need those columns. A log that already has split lineages keeps them until a membership change. If a judge version is changed first and the votes follow in a later change, a file without `judge_version` is still accepted.
+**Cost.** Files of other tools need those columns. A log that already has split lineages keeps them until a membership change. `TestStoredLineagesThatDifferOnlyInCaseAreOneFaultDomain` shows that, and is expected to fail.

@@ -1,6 +1,7 @@
 package calibration
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
 	"fmt"
@@ -39,7 +40,7 @@ type Recalibrated struct {
 // MeasureProfiles calibrates each domain in new votes.
 func (r Recalibration) MeasureProfiles(votes *Votes, provenance string, validity Validity) ([]Recalibrated, error) {
 	return r.calibrateEach(votes, func(domain string, domainVotes *Votes) (Recalibrated, error) {
-		if err := r.checkJudgeVersions(votes); err != nil {
+		if err := r.checkJudgeVersions(votes, domain); err != nil {
 			return Recalibrated{}, err
 		}
 		result, err := r.calibrateAtTightestDelta(domain, domainVotes)
@@ -169,12 +170,16 @@ func (r Recalibration) LacksProfile(domain string) bool {
 	return r.Before.FindDomain(domain) != nil && findProfile(r.Before, domain) == nil
 }
 
-// checkJudgeVersions refuses votes that do not name their judges for a change that replaces one.
-func (r Recalibration) checkJudgeVersions(votes *Votes) error {
+// checkJudgeVersions refuses votes that do not name their judges, if this change or one since the last profile may have replaced a judge.
+func (r Recalibration) checkJudgeVersions(votes *Votes, domain string) error {
+	previous, committeeDigest := r.findPrevious(domain), policy.HashCommittee(r.Before.Validators)
+	hasChangedBefore := previous != nil && !bytes.Equal(previous.GetCommitteeDigest(), committeeDigest[:])
 	for _, validator := range r.After.Validators {
 		index, isMember := r.Before.FindValidatorByName(validator.GetName())
-		if isMember && !votes.hasJudgeVersions && !validator.GetQuarantined() && r.Before.Validators[index].GetJudgeVersion() != validator.GetJudgeVersion() {
-			return fmt.Errorf("validator %q gets the judge version %q, and the votes have no judge_version to show that they are those of that judge", validator.GetName(), validator.GetJudgeVersion())
+		isReplaced := isMember && r.Before.Validators[index].GetJudgeVersion() != validator.GetJudgeVersion()
+		if (isReplaced || hasChangedBefore) && !votes.hasJudgeVersions && !validator.GetQuarantined() && validator.GetJudgeVersion() != "" {
+			return fmt.Errorf("the validators or their judges have changed since the last profile of domain %q, and the votes have no judge_version to show that they are current; "+
+				"that of validator %q must be %q", domain, validator.GetName(), validator.GetJudgeVersion())
 		}
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -111,20 +112,40 @@ func TestProfileAfterAnObservationInheritsFromTheLastOne(t *testing.T) {
 func TestNewPolicyOrJudgeNeedsVotesThatNameIt(t *testing.T) {
 	log := genesistest.New(4, signing.Ed25519Verifier{}).Log
 	revised := deriveLog(log, func(configuration *pb.Configuration) { configuration.Policies[0].Revision++ })
+	revisedDigest := fmt.Sprintf("sha256:%x", revised.FindDomain("access").GetPolicyDigest())
 	upgraded := deriveLog(log, func(configuration *pb.Configuration) {
 		for _, validator := range configuration.GetValidators() {
 			validator.JudgeVersion = "next"
 		}
 	})
 	for _, test := range []struct {
-		after        *genesis.Log
-		column, cell string
-	}{{revised, "policy_digest", fmt.Sprintf("sha256:%x", revised.FindDomain("access").GetPolicyDigest())}, {upgraded, "judge_version", "next"}} {
-		recalibration := calibration.Recalibration{Before: log, After: test.after, Options: looseRisks}
+		before, after *genesis.Log
+		column, cell  string
+	}{
+		{log, revised, "policy_digest", revisedDigest}, {revised, revised, "policy_digest", revisedDigest},
+		{log, upgraded, "judge_version", "next"}, {upgraded, upgraded, "judge_version", "next"},
+	} {
+		recalibration := calibration.Recalibration{Before: test.before, After: test.after, Options: looseRisks}
 		_, err := recalibration.MeasureProfiles(buildErrorFreeVotes(test.after, 200), "test", oneHour)
 		require.ErrorContains(t, err, "the votes have no "+test.column)
 		named := strings.NewReplacer("meets_obligations\n", "meets_obligations,"+test.column+"\n", "true\n", "true,"+test.cell+"\n").Replace(formatErrorFreeVotes(log, 200))
 		_, err = recalibration.MeasureProfiles(require.Value(calibration.ReadVotes(strings.NewReader(named), test.after.Validators)), "test", oneHour)
 		require.NoError(t, err)
 	}
+}
+
+func TestStoredLineagesThatDifferOnlyInCaseAreOneFaultDomain(t *testing.T) {
+	log := genesistest.New(16, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
+		for index, validator := range source.GetConfiguration().GetValidators() {
+			if validator.Sources = nil; index%8 == 1 {
+				validator.Lineage = "Lineage-0"
+			}
+		}
+	}).Log
+	var violation error
+	results, err := calibration.Recalibration{Before: log, After: log, Options: looseRisks}.MeasureProfiles(buildErrorFreeVotes(log, 200), "test", oneHour)
+	if err == nil && results[0].Report.FaultDomainWeight != 4 {
+		violation = fmt.Errorf("the largest fault domain weighs %d, expected 4 or a refusal", results[0].Report.FaultDomainWeight)
+	}
+	knownbug.ExpectFailure(t, "V5-130", violation, "the largest fault domain weighs 2")
 }

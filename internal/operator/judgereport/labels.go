@@ -35,7 +35,7 @@ type Labels struct {
 	Gap string `json:"gap,omitempty"`
 }
 
-// sampleLabels counts the labels that follow a domain's first draw, on the observations from which its draws have selected.
+// sampleLabels counts the labels on the observations from which a domain's draws have selected.
 type sampleLabels struct {
 	startIndex, lastDrawIndex uint64
 	harmfulCount, validCount  uint64
