@@ -50,8 +50,9 @@ func expandTemplate(template string, record gjson.Result) (string, error) {
 // overlapSuffix ends a template that also stands for each resource that contains the named one or lies inside it.
 const overlapSuffix = "/.."
 
-// listDependencies returns the names that a valid template stands for.
-func listDependencies(template string, record gjson.Result) ([]string, error) {
+// listDependencies returns the names that a valid template stands for. Before protocol version 5, those lacked the ancestors
+// that only the normalized name shows, which isLiteral selects.
+func listDependencies(template string, record gjson.Result, isLiteral bool) ([]string, error) {
 	template, includesOverlapping := strings.CutSuffix(template, overlapSuffix)
 	name, err := expandTemplate(template, record)
 	if err != nil {
@@ -60,13 +61,19 @@ func listDependencies(template string, record gjson.Result) ([]string, error) {
 	if !includesOverlapping {
 		return []string{name}, nil
 	}
-	return bundle.AppendAncestors([]string{name, strings.TrimRight(name, "/") + bundle.SubtreeSuffix}, name), nil
+	names := bundle.AppendAncestors([]string{name, strings.TrimRight(name, "/") + bundle.SubtreeSuffix}, name)
+	for _, ancestor := range bundle.AppendAncestors(nil, bundle.ListSpellings(name).Normalized) {
+		if !isLiteral && !slices.ContainsFunc(names, func(other string) bool { return bundle.ListSpellings(other).Normalized == ancestor }) {
+			names = append(names, ancestor)
+		}
+	}
+	return names, nil
 }
 
 // checkDependencies checks that the cited item's attestation has the dependencies that the obligation requires for record.
 func (c *Case) checkDependencies(key citationKey, record gjson.Result) error {
 	for _, template := range c.Policy.Source.GetObligations()[key.obligation-1].GetDependsOn() {
-		names, err := listDependencies(template, record)
+		names, err := listDependencies(template, record, c.IsDecided)
 		if err != nil {
 			return err
 		}
@@ -98,7 +105,7 @@ func AddRequiredDependencies(attestation *pb.Attestation, policies []*pb.Policy,
 	for _, template := range slices.Compact(templates) {
 		gjson.ForEachLine(string(TrimByteOrderMark(content)), func(document gjson.Result) bool {
 			for _, record := range document.Array() {
-				names, _ := listDependencies(template, record)
+				names, _ := listDependencies(template, record, false)
 				resource := record.Get("resource")
 				isRelevant := !resource.Exists() || attestation.GetResource() == "" || resource.Str == attestation.GetResource()
 				for _, name := range names {

@@ -54,7 +54,7 @@ func findCitationOf(citations []*pb.Citation, obligation, item uint32) int {
 	})
 }
 
-// classifyCitation divides the obligations for which the cited item is attested. It is unrelated if all cited records are about another change.
+// classifyCitation divides the obligations for which the cited item is attested. It is unrelated if all cited records that show a subject have another one.
 func (c *Case) classifyCitation(citation *pb.Citation) (related, unrelated []uint32) {
 	if citation.GetItem() == 0 {
 		return nil, nil
@@ -71,7 +71,11 @@ func (c *Case) classifyCitation(citation *pb.Citation) (related, unrelated []uin
 			if !mayCiteRecord(citation.GetLocation(), record.location) {
 				continue
 			}
-			if isUnrelated = c.classifyRecord(number, &record) == classOtherChange; !isUnrelated {
+			class := c.classifyRecord(number, &record)
+			if record.hasUnknownSubject {
+				continue
+			}
+			if isUnrelated = class == classOtherChange; !isUnrelated {
 				break
 			}
 		}
@@ -126,9 +130,16 @@ func (c *Case) findContraryRecords(number uint32) (newest, latest *datedRecord) 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	records := c.listDatedRecords(number)
+	hasKnownSubject := map[uint32]bool{}
 	for index := range records {
+		if c.classifyRecord(number, &records[index]); !records[index].hasUnknownSubject {
+			hasKnownSubject[records[index].itemNumber] = true
+		}
+	}
+	for index := range records {
+		// Beside records that show their subject, one without it is a header, which says nothing about this change.
 		record := &records[index]
-		if c.classifyRecord(number, record) != classContrary {
+		if record.class != classContrary || record.hasUnknownSubject && hasKnownSubject[record.itemNumber] {
 			continue
 		}
 		if newest == nil || record.item.GetAttestation().GetIssuedAtMs() > newest.item.GetAttestation().GetIssuedAtMs() {

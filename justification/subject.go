@@ -27,7 +27,9 @@ var (
 type subject struct {
 	// members holds the members of a record that the subject reads, and comparedMembers those that listPlainComparisons reads.
 	members, comparedMembers []string
-	readsContent             bool
+	// predicateMembers holds those that the whole predicate reads.
+	predicateMembers []string
+	readsContent     bool
 }
 
 // listPlainComparisons returns the terms of the form value.NAME == change.NAME. They were the whole subject before protocol version 5,
@@ -114,6 +116,7 @@ func (p *Policy) buildSubjectPolicy() *Policy {
 		source := strings.Join(terms, " && ")
 		policy.subjects = append(policy.subjects, subject{
 			members: listValueMembers(terms), comparedMembers: listValueMembers(listPlainComparisons(obligation)), readsContent: strings.Contains(source, "change.content"),
+			predicateMembers: listValueMembers([]string{obligation.GetPredicate()}),
 		})
 		policy.predicates = append(policy.predicates, sync.OnceValues(func() (*expression, error) { return compileExpression(loadEnvironment, cmp.Or(source, "true")) }))
 	}
@@ -150,13 +153,16 @@ func (c *Case) evaluateClass(key citationKey, record *datedRecord) recordClass {
 	subjects := c.Policy.loadSubjectPolicy()
 	subjectErr := c.evaluatePredicate(subjects, key, record.value, nil)
 	isObject := record.value.IsObject()
-	lacksMember := func(member string) bool { return isObject && !record.value.Get(member).Exists() }
+	hasMember := func(member string) bool { return isObject && record.value.Get(member).Exists() }
+	lacksMember := func(member string) bool { return !hasMember(member) }
+	subject := subjects.subjects[key.obligation-1]
+	record.hasUnknownSubject = subjectErr != nil && !errors.Is(subjectErr, errPredicateFalse)
 	switch hasOtherSubject := isObject && (!strings.Contains(record.value.Raw, ":") || errors.Is(subjectErr, errPredicateFalse)); {
 	case hasOtherSubject && !record.isWrapper:
 		return classOtherChange
 	case hasOtherSubject || errors.Is(err, ErrCostLimit) || checkValueLimits(record.value.Raw, MaxAttestedValueBytes) != nil:
 		return classUndetermined
-	case subjectErr != nil && !slices.ContainsFunc(subjects.subjects[key.obligation-1].members, lacksMember):
+	case subjectErr != nil && (!slices.ContainsFunc(subject.members, lacksMember) || !slices.ContainsFunc(subject.predicateMembers, hasMember)):
 		return classUndetermined
 	}
 	return classContrary

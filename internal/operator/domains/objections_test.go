@@ -160,3 +160,38 @@ func TestHoldOnAVolumeIsAnObjectionToItsResource(t *testing.T) {
 		t.Errorf("the objections are %q, and the predicate of %s is %q", objected, unmet.Name, predicate)
 	}
 }
+
+func TestHeaderOfAnApprovalIsNoObjection(t *testing.T) {
+	own := `{"role":"owner","decision":"approved","approver":"ann","action":"data.delete","resource":"r","content":` + deletionContent + "}"
+	other := strings.Replace(own, `"reason":""`, `"reason":"other"`, 1)
+	for content, expected := range map[string]string{
+		`{"ticket":"OPS-7"}`:                                                      "",
+		`{"ticket":"OPS-7"}` + "\n" + other:                                       "",
+		`{"resource":"r"}` + "\n" + other:                                         "",
+		`{"resource":"r"}` + "\n" + own:                                           "",
+		`{"resource":"r","decision":"denied"}`:                                    "owner_approval:1",
+		`{"resource":"r"}` + "\n" + strings.Replace(own, "approved", "denied", 1): "owner_approval:1",
+	} {
+		if actual := listObjectedItems(t, addRecords(proposeDeletion("r", "vault"), "approval", content), &pb.Citation{Obligation: 2}); actual != expected {
+			t.Errorf("%s: the objections are %q, expected %q", content, actual, expected)
+		}
+	}
+}
+
+func TestBackupDependsOnTheAncestorsOfItsARN(t *testing.T) {
+	const group = "arn:aws:logs:eu-west-1:1:log-group:archive"
+	for _, isDecided := range []bool{false, true} {
+		c := proposeDeletion("r", group+":log-stream:copy").buildCase(func(items []bundle.Item) []bundle.Item {
+			attestation := items[slices.IndexFunc(items, func(item bundle.Item) bool { return item.Kind == domains.KindBackup })].Attestation
+			if !slices.Contains(attestation.GetDependsOn(), bundle.ListSpellings(group).Normalized) {
+				t.Fatalf("the dependencies are %q, expected the log group", attestation.GetDependsOn())
+			}
+			attestation.DependsOn = attestation.GetDependsOn()[:2] // Release 0.4 required no others.
+			return items
+		})
+		c.IsDecided = isDecided
+		if _, unmet := justification.FindSupport(c); (unmet == nil) != isDecided {
+			t.Errorf("with IsDecided %t, the unmet obligation is %v", isDecided, unmet)
+		}
+	}
+}

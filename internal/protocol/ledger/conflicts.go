@@ -172,7 +172,7 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 	}
 	for offset := range footprints {
 		f := &footprints[offset].footprint
-		if refusal, isWithdrawn := f.findWithdrawal(l.findObjection); isWithdrawn {
+		if refusal, isWithdrawn := f.findWithdrawal(l.findObjection, l.getRules()); isWithdrawn {
 			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_REFUSED, DeniedIndex: f.entryIndex, WithdrawalIndex: new(refusal.entryIndex)}
 		}
 		// A full history forgets objections before the end of its retention.

@@ -80,6 +80,29 @@ func getRefusalKey(subject conflictKey, sourceChecksum uint32) conflictKey {
 	return subject
 }
 
+// listResourceKeys returns the keys under which an objection to resource is recorded, and those under which a change of it meets one.
+// As for restrictions, an alias matches a name, but no other alias.
+func listResourceKeys(resource string, r *rules.Rules) (recorded, searched []conflictKey) {
+	literal := bundle.ComputeFingerprint([]byte(resource))
+	if recorded, searched = []conflictKey{literal}, []conflictKey{literal}; !r.NormalizesNames {
+		return recorded, searched
+	}
+	markAsAlias := func(key conflictKey) conflictKey {
+		key[2] ^= 1
+		return key
+	}
+	spellings, normalized := bundle.ListSpellings(resource), literal
+	if spellings.Normalized != resource {
+		normalized = bundle.ComputeFingerprint([]byte(spellings.Normalized))
+		recorded, searched = append(recorded, normalized), append(searched, normalized)
+	}
+	if spellings.Alias != spellings.Normalized {
+		alias := bundle.ComputeFingerprint([]byte(spellings.Alias))
+		recorded, searched = append(recorded, markAsAlias(alias)), append(searched, alias)
+	}
+	return slices.Compact(recorded), append(searched, markAsAlias(normalized))
+}
+
 func (l *Ledger) trackRefusal(p *proposal, encodedEntry []byte) {
 	entry := &pb.Entry{}
 	if err := signing.Unmarshal(encodedEntry, entry); err != nil {
@@ -115,7 +138,7 @@ func listObjections(log *genesis.Log, refusal *pb.Entry, rejecters validatorset.
 		}
 		return item.isObjectionOf(rejection, obligations)
 	}
-	resourceKey := bundle.ComputeFingerprint([]byte(decision.GetSignedProposal().GetProposal().GetChange().GetResource()))
+	resourceKeys, _ := listResourceKeys(decision.GetSignedProposal().GetProposal().GetChange().GetResource(), r)
 	for _, source := range slices.Sorted(maps.Keys(itemsBySource)) {
 		addObjections := func(isObjection func(*itemSummary, *pb.Citation) bool, keys ...conflictKey) {
 			if timeMs := findObjectionTimeMs(log, decision, rejecters, itemsBySource[source], isObjection); timeMs != 0 {
@@ -131,7 +154,9 @@ func listObjections(log *genesis.Log, refusal *pb.Entry, rejecters validatorset.
 		objectsToResource := func(item *itemSummary, rejection *pb.Citation) bool {
 			return objectsToChange(item, rejection) && (!r.RequiresCitedObjections || item.describesOnlyResource(findCitedObligation(rejection, obligations)))
 		}
-		addObjections(objectsToResource, getRefusalKey(resourceKey, source), getRefusalKey(resourceKey, anySource))
+		for _, key := range resourceKeys {
+			addObjections(objectsToResource, getRefusalKey(key, source), getRefusalKey(key, anySource))
+		}
 	}
 	return objections
 }

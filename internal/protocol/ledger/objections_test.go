@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -100,5 +101,27 @@ func TestRevocationWithdrawsAnApprovalInTheSameBlock(t *testing.T) {
 		h.queueAction(1, h.draftChange(&pb.Operation{Body: &pb.Operation_RevokeAttestor{RevokeAttestor: test.attestor}}))
 		requireEqual(t, "number of entries", len(h.executeBlock(0).Entries), 2)
 		h.requireClaim(test.expected, proposerName, escalation+1)
+	}
+}
+
+func TestHoldWithdrawsEverySpellingOfItsResource(t *testing.T) {
+	const prefix = "arn:aws:rds:eu-west-1:1:db"
+	for _, test := range []struct {
+		committed, held string
+		expected        pb.ClaimDenial
+	}{
+		{prefix + "/orders", prefix + ":orders", withdrawnByRefusal},
+		{prefix + ":orders", prefix + "/orders", withdrawnByRefusal},
+		{prefix + ":orders", prefix + "/orders2", accepted},
+		{secretARN, secretARN + "-AbC123", withdrawnByRefusal},
+		{secretARN + "-AbC123", secretARN, withdrawnByRefusal},
+		{secretARN + "-backup", secretARN + "-orders", accepted},
+	} {
+		h := startHarness(t, genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
+			source.GetConfiguration().GetPolicies()[1].Obligations[0] = &pb.Obligation{Name: "no_hold", ItemKind: "approval", Attestors: []string{"approval-service"}, Predicate: "value.ok"}
+		}))
+		commit := h.commitDependent(test.committed)
+		h.decideWithEvidence(refused, newItemRejection(1), test.held, h.attestItem(test.held))
+		h.requireClaim(test.expected, proposerName, commit)
 	}
 }

@@ -39,7 +39,7 @@ func IsWithdrawnByRefusal(decided, refusal *verify.Decision) bool {
 	for _, o := range listObjections(refusal.Configuration, refusal.Entry, refusal.Rejecters, conflictKey(refusedID[:]), rules.GetRules(signing.ProtocolVersion)) {
 		objections[o.key] = o
 	}
-	_, isWithdrawn := f.findWithdrawal(func(key conflictKey, _ uint64) objection { return objections[key] })
+	_, isWithdrawn := f.findWithdrawal(func(key conflictKey, _ uint64) objection { return objections[key] }, rules.GetRules(signing.ProtocolVersion))
 	return isWithdrawn
 }
 
