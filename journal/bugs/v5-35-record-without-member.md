@@ -23,7 +23,3 @@ Both use `classifyRecord` (V5-33). A record that lacks a member is contrary, als
 ## Cost
 
 None.
-
-## Found in the first fix
-
-A model that tested the fix showed a regression. A header line such as `{"ticket":"OPS-7"}` lacks every member of the subject, so it was contrary to every change, and a favorable approval of one change withdrew another. A record that does not show its subject is now contrary only if it has a member that the predicate reads, and no other record of its item shows one (`TestHeaderOfAnApprovalIsNoObjection`).

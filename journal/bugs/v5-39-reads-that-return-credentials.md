@@ -28,3 +28,5 @@ The policy gets a new revision, so a running log needs `--shipped-policies` and 
 
 - A longer list of exceptions would again be incomplete.
 - The first list had `storage.buckets.get*`. The property test against revision 3 showed that it also matches across a later `.` or `:`, so names in that notation are exact.
+
+A stored policy keeps this bug and those of V5-43, V5-44 and V5-132. So `status` reports each shipped policy of an earlier release as a problem, with the step that replaces it (`TestPolicyOfAnEarlierReleaseIsAProblem`).

@@ -29,7 +29,3 @@ Restrictions are wider, and each check parses the patterns in force. A restricti
 - Replacing a name by its normalized form would lose a restriction: an object store keeps `bucket/b/../a` inside `bucket/b`. Both forms count.
 - One canonical form for secrets does not exist, because `my-secret` is both a whole name and `my` with a suffix. So an alias is compared with names, but never with another alias.
 - `genesis.MatchResource` stays as it is, because it also grants scopes.
-
-## Found in the first fix
-
-A model that tested the fix found two places that still used the literal name. A backup at `...:log-group:archive:log-stream:copy` did not depend on its log group, so two groups that held each other's backup were both deleted. A validator now also requires the ancestors of the normalized name, except in the audit of an entry (`TestBackupDependsOnTheAncestorsOfItsARN`). And a hold on `...:db:orders` did not withdraw the deletion of `...:db/orders`. An objection to a resource now has keys for its spellings (`TestHoldWithdrawsEverySpellingOfItsResource`).

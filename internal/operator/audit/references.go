@@ -191,11 +191,26 @@ func fetchSingleWithdrawal(ctx context.Context, cluster *client.Client, authoriz
 		}
 		if err != nil {
 			return nil, err
-		} else if ledger.IsWithdrawnByRefusal(decided, refusal) {
+		}
+		if isWithdrawn, err := checkWithdrawalByRefusal(ctx, cluster, decided, refusal); err != nil {
+			return nil, err
+		} else if isWithdrawn {
 			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_REFUSED, DeniedIndex: authorization.Index, WithdrawalIndex: &refusal.Index}, nil
 		}
 	}
 	return nil, nil
+}
+
+// checkWithdrawalByRefusal asks for the protocol version of the refused proposal only if that matters.
+func checkWithdrawalByRefusal(ctx context.Context, cluster *client.Client, decided, refusal *verify.Decision) (bool, error) {
+	const version4, version5 = 4, 5
+	inVersion4, inVersion5 := ledger.IsWithdrawnByRefusal(decided, refusal, version4), ledger.IsWithdrawnByRefusal(decided, refusal, version5)
+	if inVersion4 == inVersion5 {
+		return inVersion5, nil
+	}
+	admission := &pb.Entry{Index: refusal.Index, Height: refusal.Entry.GetDecision().GetFirstHeight()}
+	isVersion5, err := isFromVersion(ctx, cluster, admission, (*pb.GetStatusResponse).GetFirstVersion5Height)
+	return isVersion5 == inVersion5, err
 }
 
 // fetchRestriction returns the entry of the oldest restriction in force that covers change, or nil.

@@ -42,6 +42,7 @@ func TestEmptySegmentHidesNoBackupInsideTheDeletedResource(t *testing.T) {
 	proposeDeletion("bucket/orders//", "bucket/orders/copy").assertUnmet(t, "backup_verified")
 	proposeDeletion("bucket/orders", "bucket//orders/copy").assertUnmet(t, "backup_verified")
 	proposeDeletion("bucket/orders/", "s3://vault/orders").assertUnmet(t, supported)
+	proposeDeletion("bucket/orders", "file:///vault/orders").assertUnmet(t, supported)
 }
 
 func TestReadThatCanReturnACredentialNeedsOperators(t *testing.T) {
@@ -49,6 +50,7 @@ func TestReadThatCanReturnACredentialNeedsOperators(t *testing.T) {
 		"container.secrets.list", "container.secrets.get", "secretsmanager:GetSecretValue", "secretsmanager:BatchGetSecretValue", "ssm:GetParameter",
 		"lambda:GetFunctionConfiguration", "lambda:ListFunctions", "ec2:DescribeInstanceAttribute", "ec2:DescribeVpnConnections", "glue:GetConnection",
 		"cloudtrail:LookupEvents", "compute.instances.get", "cloudsql.instances.connect", "s3:GetDataAccess", "ecr:GetAuthorizationToken", "newservice:ListThings",
+		"storage:ListKeys",
 	} {
 		proposal{action: "access.grant", content: strings.Replace(grantContent, "s3:GetObject", action, 1)}.assertUnmet(t, noDomain)
 		proposeRole("roles/browser", action).assertUnmet(t, "role_permissions")
@@ -86,4 +88,10 @@ func TestPublicRuleInAnotherFormCannotEscalatePastItsRuleSet(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestReadOnlyRoleOfAnUnlistedServiceEscalates(t *testing.T) {
+	proposeRole("roles/monitoring.viewer", "monitoring.dashboards.list").assertUnmet(t, noDomain)
+	proposeRole("roles/compute.networkViewer", "compute.instances.get").assertUnmet(t, noDomain)
+	proposeRole("roles/storage.objectViewer", "storage.objects.get").assertUnmet(t, supported)
 }

@@ -266,7 +266,7 @@ func (l *Ledger) createProposal(candidate *candidate, ordered *BatchAttempt, pos
 	p.identity, p.signed, p.encodedSigned = candidate.identity, ordered.Attempt.GetSignedProposal(), ordered.encoded.SignedProposal
 	p.configuration, p.domain, p.firstPosition = l.current, l.current.findDomain(candidate.domain), position
 	if p.bypassReason = l.findBypassReason(p.domain); p.needsVotes() && !p.isObservation() && l.isAtAttemptLimit(p.changeID) {
-		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT
+		l.limitAttempt(p, ordered.Attempt)
 	}
 	l.addProposal(p)
 	l.throttle.addCounts(p, 1, 0)

@@ -33,6 +33,9 @@ type conflictState struct {
 	// history has the time and the entry of each key's last write. It also holds the refusals, under getRefusalKey.
 	history keyTable
 
+	// searchStarts is a cache: for a change, an entry index before whose chunk it has no live authorization.
+	searchStarts map[conflictKey]uint64
+
 	// The remaining fields are buffers of addFootprint.
 	codec        evidenceCodec
 	sources      []byte

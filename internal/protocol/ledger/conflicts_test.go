@@ -306,7 +306,7 @@ func TestRefusalWithdrawsACommitOnlyOnNewerAttestedEvidence(t *testing.T) {
 				requireEqual(t, "withdrawal index", record.GetWithdrawalIndex(), refusal)
 			}
 			h.requireClaim(accepted, proposerName, otherChange)
-			isWithdrawn := IsWithdrawnByRefusal(require.Value(h.verifier.VerifyEntry(h.entries[commit].Entry)), require.Value(h.verifier.VerifyEntry(h.entries[refusal].Entry)))
+			isWithdrawn := IsWithdrawnByRefusal(require.Value(h.verifier.VerifyEntry(h.entries[commit].Entry)), require.Value(h.verifier.VerifyEntry(h.entries[refusal].Entry)), h.blockVersion)
 			requireEqual(t, "IsWithdrawnByRefusal", isWithdrawn, test.expected == withdrawn)
 		})
 	}
@@ -324,7 +324,7 @@ func TestNewerUnrelatedItemHidesNoObjection(t *testing.T) {
 	refusal := h.decideWithEvidence(refused, newItemRejection(1), "orders", denial, newBackup)
 	for _, commit := range append(commits, h.commitWithEvidence("orders", approval, attestBackup())) {
 		h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_REFUSED, proposerName, commit)
-		isWithdrawn := IsWithdrawnByRefusal(require.Value(h.verifier.VerifyEntry(h.entries[commit].Entry)), require.Value(h.verifier.VerifyEntry(h.entries[refusal].Entry)))
+		isWithdrawn := IsWithdrawnByRefusal(require.Value(h.verifier.VerifyEntry(h.entries[commit].Entry)), require.Value(h.verifier.VerifyEntry(h.entries[refusal].Entry)), h.blockVersion)
 		requireEqual(t, "IsWithdrawnByRefusal", isWithdrawn, true)
 	}
 	h.applyChanges(h.commitWithEvidence("orders", oldBackup, newApproval))
@@ -638,7 +638,7 @@ func TestEachCitationOfARejectionCanWithdraw(t *testing.T) {
 	rejection.Citations = append(rejection.Citations, &pb.Citation{Obligation: 1, Item: 2})
 	refusal := h.decideWithEvidence(refused, rejection, "orders", &pb.Item{}, h.attestItem("orders"))
 	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_REFUSED, proposerName, commit)
-	isWithdrawn := IsWithdrawnByRefusal(require.Value(h.verifier.VerifyEntry(h.entries[commit].Entry)), require.Value(h.verifier.VerifyEntry(h.entries[refusal].Entry)))
+	isWithdrawn := IsWithdrawnByRefusal(require.Value(h.verifier.VerifyEntry(h.entries[commit].Entry)), require.Value(h.verifier.VerifyEntry(h.entries[refusal].Entry)), h.blockVersion)
 	requireEqual(t, "IsWithdrawnByRefusal", isWithdrawn, true)
 
 	for h, secondItem := range map[*harness]uint32{newClaimHarnessInVersion(t, version3): 2, h: 1} {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -30,8 +31,10 @@ func TestOnlyACitationUnderItsObligationMakesAnItemAnObjection(t *testing.T) {
 				h := newClaimHarnessInVersion(t, version)
 				commit, item := h.commitDependent("orders"), h.attestResult("orders", "orders#public")
 				item.Kind, item.Attestation.Attestor = test.kind, test.attestor
-				h.decideWithEvidence(refused, &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{test.citation}}, "orders", item)
+				refusal := h.decideWithEvidence(refused, &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{test.citation}}, "orders", item)
 				h.requireClaim(expected, proposerName, commit)
+				isWithdrawn := IsWithdrawnByRefusal(require.Value(h.verifier.VerifyEntry(h.entries[commit].Entry)), require.Value(h.verifier.VerifyEntry(h.entries[refusal].Entry)), version)
+				requireEqual(t, "IsWithdrawnByRefusal", isWithdrawn, expected != accepted)
 			}
 		})
 	}

@@ -124,6 +124,8 @@ func TestOmissionOfACitedItemEscalates(t *testing.T) {
 		"contrary, then both":            {items{note, failed, newer}, contradicts, items{failed, older}, true, true},
 		"contrary, then the newest":      {items{newer, failed}, contradicts, items{newer}, true, true},
 		"approval of another change":     {items{newFact("approval", "other", "edge", 0)}, newCitingRejection(1, 0), items{newFact("approval", "own", "edge", 1000)}, false, false},
+		"missing in version 5":           {items{note}, newCitingRejection(obligation, 0), items{older}, false, false},
+		"no contrary item in version 5":  {items{note, failed}, newCitingRejection(obligation, 0), items{older}, false, false},
 		"missing, then supplied":         {items{note}, findsNoSupport, items{older}, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {

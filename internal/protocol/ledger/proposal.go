@@ -113,6 +113,8 @@ type proposal struct {
 	failureNotices validatorset.Set
 	// graceEndMs is the vote clock's time until which absent validators count toward the backlog, after that clock has stopped; or 0.
 	graceEndMs int64
+	// isBeyondAttemptLimit is set if the votes can only refuse the proposal.
+	isBeyondAttemptLimit bool
 	// extraWaitMs counts toward a canary's wait for votes, in addition to the time of the vote clock.
 	extraWaitMs int64
 	stage

@@ -222,6 +222,7 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	p.votes.restoreMessage(message.GetVotes(), bitmaps)
 	p.votes.excluded, p.failureNotices = bitmaps.decodeSet(message.GetExcluded()), bitmaps.decodeSet(message.GetFailureNotices())
 	p.retryNotices, p.graceEndMs = bitmaps.decodeSet(message.GetRetryNotices()), message.GetGraceEndMs()
+	p.isBeyondAttemptLimit = message.GetBeyondAttemptLimit()
 	for _, source := range message.GetRefutations() {
 		if int(source.GetRejecter()) >= len(l.validators) {
 			return nil, fmt.Errorf("refutation names validator %d, but there are %d validators", source.GetRejecter(), len(l.validators))

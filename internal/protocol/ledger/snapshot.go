@@ -277,5 +277,6 @@ func (p *proposal) writeMessage(w *wire.Writer) {
 	w.WriteSet(22, &p.failureNotices)
 	w.WriteSet(23, &p.retryNotices)
 	w.WriteUint64(24, uint64(p.graceEndMs))
+	w.WriteBool(25, p.isBeyondAttemptLimit)
 	w.EndMessage(proposalStart)
 }

@@ -31,15 +31,17 @@ func FindWithdrawal(pinned *genesis.Log, authorization *pb.Entry, laterEntries [
 }
 
 // IsWithdrawnByRefusal lets a reader of the log tell whether a later refusal withdraws the commit in decided, or the approval of that escalation.
-func IsWithdrawnByRefusal(decided, refusal *verify.Decision) bool {
+// version is that of the block that admitted the refused proposal.
+func IsWithdrawnByRefusal(decided, refusal *verify.Decision, version uint32) bool {
+	r := rules.GetRules(version)
 	decidedID, refusedID := signing.HashChange(decided.GetProposal().GetChange()), signing.HashChange(refusal.GetProposal().GetChange())
 	f := footprint{changeKey: conflictKey(decidedID[:])}
 	f.addEvidence(decided.Entry, getMaxEvidenceTimeMs(decided.Configuration, decided.Entry.GetLedgerTimeMs()), nil)
 	objections := map[conflictKey]objection{}
-	for _, o := range listObjections(refusal.Configuration, refusal.Entry, refusal.Rejecters, conflictKey(refusedID[:]), rules.GetRules(signing.ProtocolVersion)) {
+	for _, o := range listObjections(refusal.Configuration, refusal.Entry, refusal.Rejecters, conflictKey(refusedID[:]), r) {
 		objections[o.key] = o
 	}
-	_, isWithdrawn := f.findWithdrawal(func(key conflictKey, _ uint64) objection { return objections[key] }, rules.GetRules(signing.ProtocolVersion))
+	_, isWithdrawn := f.findWithdrawal(func(key conflictKey, _ uint64) objection { return objections[key] }, r)
 	return isWithdrawn
 }
 

@@ -112,6 +112,8 @@ type Rules struct {
 	KeepsObjectionOrder bool
 	// PinsApprovals takes the domain and the attestors of an approval from the configuration of its entry, not from that at the end of its block.
 	PinsApprovals bool
+	// RefusesBeyondAttemptLimit takes votes on a proposal beyond the attempt limit while its refusal could withdraw an authorization.
+	RefusesBeyondAttemptLimit bool
 }
 
 func buildRules(version int) Rules {
@@ -173,9 +175,10 @@ func buildRules(version int) Rules {
 		KeepsLatestDates: version >= 5,
 		NormalizesNames:  version >= 5,
 
-		RequiresCitedObjections: version >= 5,
-		KeepsObjectionOrder:     version >= 5,
-		PinsApprovals:           version >= 5,
+		RequiresCitedObjections:   version >= 5,
+		KeepsObjectionOrder:       version >= 5,
+		PinsApprovals:             version >= 5,
+		RefusesBeyondAttemptLimit: version >= 5,
 	}
 }
 

@@ -156,7 +156,7 @@ func (c *Cluster) ListProblems() []string {
 			problems = append(problems, fmt.Sprintf("domain %s cannot commit (%s): %s; next step: %s", domain.Name, domain.State, domain.Cause, domain.NextStep))
 		}
 	}
-	return append(problems, c.listArchiveProblems()...)
+	return append(problems, slices.Concat(c.listPolicyProblems(), c.listArchiveProblems())...)
 }
 
 // ListWarnings returns what weakens the guarantees of the commits that do occur.

@@ -1628,6 +1628,8 @@ type GetStatusResponse struct {
 	FirstVersion3Height uint64 `protobuf:"varint,80,opt,name=first_version3_height,json=firstVersion3Height,proto3" json:"first_version3_height,omitempty"`
 	// The same for version 4.
 	FirstVersion4Height uint64 `protobuf:"varint,81,opt,name=first_version4_height,json=firstVersion4Height,proto3" json:"first_version4_height,omitempty"`
+	// The same for version 5.
+	FirstVersion5Height uint64 `protobuf:"varint,82,opt,name=first_version5_height,json=firstVersion5Height,proto3" json:"first_version5_height,omitempty"`
 	// The validator runs with --read-only, so it serves reads without a read barrier.
 	ReadOnly bool `protobuf:"varint,90,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// The smallest range that has the height at which each proposal without a finalized entry was admitted. Absent if none is pending.
@@ -1843,6 +1845,13 @@ func (x *GetStatusResponse) GetFirstVersion3Height() uint64 {
 func (x *GetStatusResponse) GetFirstVersion4Height() uint64 {
 	if x != nil {
 		return x.FirstVersion4Height
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetFirstVersion5Height() uint64 {
+	if x != nil {
+		return x.FirstVersion5Height
 	}
 	return 0
 }
@@ -2561,7 +2570,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\xde\t\n" +
+	"\x10GetStatusRequest\"\x92\n" +
+	"\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -2588,7 +2598,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\vescalations\x18F \x01(\v2\x1b.declog.v1.EscalationStatusR\vescalations\x12\x18\n" +
 	"\aversion\x18G \x01(\tR\aversion\x122\n" +
 	"\x15first_version3_height\x18P \x01(\x04R\x13firstVersion3Height\x122\n" +
-	"\x15first_version4_height\x18Q \x01(\x04R\x13firstVersion4Height\x12\x1b\n" +
+	"\x15first_version4_height\x18Q \x01(\x04R\x13firstVersion4Height\x122\n" +
+	"\x15first_version5_height\x18R \x01(\x04R\x13firstVersion5Height\x12\x1b\n" +
 	"\tread_only\x18Z \x01(\bR\breadOnly\x12>\n" +
 	"\x0fpending_heights\x18[ \x01(\v2\x15.declog.v1.IndexRangeR\x0ependingHeights\x12\x1f\n" +
 	"\vjudge_fault\x18n \x01(\tR\n" +

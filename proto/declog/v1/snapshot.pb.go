@@ -1091,9 +1091,11 @@ type SnapshotProposal struct {
 	// Since version 3. Bitmap of the validators that repeat a failed judge call without waiting for a recovery.
 	RetryNotices []byte `protobuf:"bytes,23,opt,name=retry_notices,json=retryNotices,proto3" json:"retry_notices,omitempty"`
 	// Since version 3. By the vote clock; 0 unless that clock has stopped. Until then, absent validators count toward the backlog.
-	GraceEndMs    int64 `protobuf:"varint,24,opt,name=grace_end_ms,json=graceEndMs,proto3" json:"grace_end_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GraceEndMs int64 `protobuf:"varint,24,opt,name=grace_end_ms,json=graceEndMs,proto3" json:"grace_end_ms,omitempty"`
+	// Since version 5. The votes can refuse the proposal, and any other result escalates it.
+	BeyondAttemptLimit bool `protobuf:"varint,25,opt,name=beyond_attempt_limit,json=beyondAttemptLimit,proto3" json:"beyond_attempt_limit,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SnapshotProposal) Reset() {
@@ -1292,6 +1294,13 @@ func (x *SnapshotProposal) GetGraceEndMs() int64 {
 		return x.GraceEndMs
 	}
 	return 0
+}
+
+func (x *SnapshotProposal) GetBeyondAttemptLimit() bool {
+	if x != nil {
+		return x.BeyondAttemptLimit
+	}
+	return false
 }
 
 type SnapshotRefutation struct {
@@ -1574,7 +1583,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"used_at_ms\x18\x02 \x01(\x03R\busedAtMs\x124\n" +
 	"\x17used_at_steady_clock_ms\x18\x1e \x01(\x03R\x13usedAtSteadyClockMs\x12*\n" +
 	"\x11retained_until_ms\x18\x1f \x01(\x03R\x0fretainedUntilMs\x12+\n" +
-	"\x11long_fingerprints\x18  \x01(\bR\x10longFingerprints\"\x97\b\n" +
+	"\x11long_fingerprints\x18  \x01(\bR\x10longFingerprints\"\xc9\b\n" +
 	"\x10SnapshotProposal\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12#\n" +
 	"\rpolicy_digest\x18\x02 \x01(\fR\fpolicyDigest\x12!\n" +
@@ -1602,7 +1611,8 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x0ffailure_notices\x18\x16 \x01(\fR\x0efailureNotices\x12#\n" +
 	"\rretry_notices\x18\x17 \x01(\fR\fretryNotices\x12 \n" +
 	"\fgrace_end_ms\x18\x18 \x01(\x03R\n" +
-	"graceEndMs\"O\n" +
+	"graceEndMs\x120\n" +
+	"\x14beyond_attempt_limit\x18\x19 \x01(\bR\x12beyondAttemptLimit\"O\n" +
 	"\x12SnapshotRefutation\x12\x1a\n" +
 	"\brejecter\x18\x01 \x01(\rR\brejecter\x12\x1d\n" +
 	"\n" +

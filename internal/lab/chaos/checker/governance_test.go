@@ -249,3 +249,19 @@ func TestDrawsOfOneChangeAreLimited(t *testing.T) {
 		requireViolation(t, buildHistory(entries), expected)
 	}
 }
+
+func TestDrawBeyondTheLimitMayOnlyRefuseAnAuthorizedChange(t *testing.T) {
+	maxCount := int(fixture.Log.Parameters.GetMaxAttemptsPerChange())
+	for isLastRefused, expected := range map[bool]Promise{true: "", false: NoSecondDraw} {
+		entries := buildEntries()
+		for offset, entry := range entries[:maxCount+2] {
+			proposal := entry.Decision.SignedProposal.Proposal
+			proposal.Change.Resource = "repeated"
+			entry.Decision.SignedProposal = fixture.SignProposal(proposal, 0)
+			if offset > 0 && (offset <= maxCount || isLastRefused) {
+				refuse(entry.Decision)
+			}
+		}
+		requireViolation(t, buildHistory(entries), expected)
+	}
+}

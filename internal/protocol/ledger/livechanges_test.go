@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"testing"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const attemptLimitReason = pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT
+
+// useUpAttempts has the change of resource refused on its proposer's own text.
+func (h *harness) useUpAttempts(resource string) {
+	h.t.Helper()
+	for range h.Log.Parameters.GetMaxAttemptsPerChange() {
+		h.decideWithEvidence(refused, newItemRejection(1), resource, &pb.Item{})
+	}
+}
+
+// requireVotes proposes the change of resource with new evidence, which all validators endorse, and requires its escalation.
+func (h *harness) requireVotes(resource string, expectsVotes bool) {
+	h.t.Helper()
+	id := h.admitWithEvidence(resource, h.attestItem(resource))
+	requireEqual(h.t, "NeedsVotes", h.requirePending(id).NeedsVotes(), expectsVotes)
+	h.queueVote(h.online, id, newEndorsement(""))
+	h.requireDecision(h.executeBlock(0), escalated, attemptLimitReason)
+}
+
+func TestUsedUpAttemptsHideNoObjection(t *testing.T) {
+	testBothVersions(t, withdrawnByRefusal, func(h *harness, expected pb.ClaimDenial) {
+		commit, outcome := h.commitDependent("orders"), refused
+		if h.useUpAttempts("orders"); expected == accepted {
+			outcome = escalated
+		}
+		h.decideWithEvidence(outcome, newItemRejection(1), "orders", h.attestItem("orders"))
+		h.requireClaim(expected, proposerName, commit)
+	})
+}
+
+func TestProposalBeyondTheLimitTakesVotesOnlyBesideALiveAuthorization(t *testing.T) {
+	h := newWindowHarness(t, signing.ProtocolVersion, 1)
+	h.commitDependent("other")
+	h.useUpAttempts("orders")
+	h.requireVotes("orders", false)
+	h.runFor(oracleWindowMs / 4)
+	approval := h.approveEscalation(uint64(len(h.entries) - 1))
+	h.commitDependent("other")
+	h.commitDependent("other")
+	h.requireVotes("orders", true)
+	h.runFor(oracleWindowMs / 4)
+	h.commitDependent("other")
+	h.requireVotes("orders", true)
+	h.applyChanges(approval) // Favorable evidence has withdrawn nothing.
+	h.requireVotes("orders", false)
+
+	h.requireClaim(accepted, proposerName, h.commitDependent("users"))
+	h.useUpAttempts("users")
+	h.runFor(oracleWindowMs + 1000)
+	h.requireVotes("users", false)
+}

@@ -1,0 +1,39 @@
+# V5-131: eight further wrong passes
+
+## Found
+
+Found by a model that reviewed the ledger, and tried each in the ledger's tests.
+
+## How it showed
+
+| Case | Fixed with |
+|---|---|
+| A retry whose footprint had expired skipped all validation | V5-32 |
+| A used approval passed again after clocks were behind; a write was dated before its own claim | V5-36 |
+| An approved `bucket/*` outdated nothing; two such approvals shared a claim; `group/#public` was another part | V5-42 |
+| `bucket//a/x` evaded a restriction | V5-41 |
+| After three refusals on a proposer's own text, a newer objection ended as `ATTEMPT_LIMIT` and withdrew nothing | Below |
+
+## Cause
+
+Only a refusal withdraws, a refusal needs votes, and any proposer could use up the votes of its own committed change.
+
+## Fix
+
+From version 5, a proposal with attested evidence beyond the limit takes votes if its change has a dissent and a footprint that is neither closed nor expired. They can refuse it. Every other result escalates as `ATTEMPT_LIMIT`, so the change gets no further chance to commit.
+
+This departs from the earlier promise that such a proposal takes no votes. The checker of fault runs now allows votes on a change with an earlier authorization, unless they commit it.
+
+## Test
+
+`TestUsedUpAttemptsHideNoObjection` requires the wrong pass in version 4 and the withdrawal in version 5. `TestProposalBeyondTheLimitTakesVotesOnlyBesideALiveAuthorization` covers endorsements, an applied change and an expired one.
+
+## Cost
+
+Judges can be called beyond the limit for one execution window. The first such proposal of a change searches the bytes of all footprints; that time was not measured.
+
+## Rejected designs and wrong guesses
+
+- Taking the newer items of an unjudged proposal as objections needs no votes, but then favorable evidence would withdraw a commit.
+- The first version also took votes without an attestation. An existing test of the limit failed, and such a refusal could withdraw nothing anyway.
+- An index of footprints by change would cost memory and time for each of 7.2 million commits per hour.
