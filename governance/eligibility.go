@@ -33,7 +33,7 @@ func (s State) checkEligibility(resolution *pb.Resolution, escalation *pb.Decisi
 	change := resolution.GetProposal().GetChange()
 	for _, name := range append(genesis.ListAffectedNames(change), change.GetResource()) {
 		if genesis.MayLeavePrefix(name) {
-			return fmt.Errorf("escalation %d: %q is outside the scope of team %q, because it may have the path segment ..", resolution.GetEscalationIndex(), name, resolution.GetTeam())
+			return fmt.Errorf("escalation %d: %q is outside the scope of team %q, because it may have \"..\" as a path segment", resolution.GetEscalationIndex(), name, resolution.GetTeam())
 		}
 	}
 	if !resolution.GetApproved() {

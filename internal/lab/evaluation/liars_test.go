@@ -14,7 +14,9 @@ import (
 
 // measureCommitRate returns the share of caseCount valid cases that commits while the liars reject and the lost validators are silent.
 func (c *committee) measureCommitRate(t testing.TB, caseCount int, liars, lost validatorset.Set) float64 {
-	counts := require.Value(countCommits(t.Context(), caseCount, func(index uint64) ([ruleCount]bool, error) { return c.decideValid(index, votes{rejecters: liars}, lost) }))
+	counts := require.Value(countCommits(t.Context(), caseCount, func(index uint64) ([ruleCount]bool, error) {
+		return c.decideValid(index, votes{rejecters: liars}, lost)
+	}))
 	return float64(counts[ruleDeclog]) / float64(caseCount)
 }
 

@@ -48,7 +48,7 @@ func TestLineageOutageDuringSlowEvidenceKeepsTheGoodput(t *testing.T) {
 		d.limitResources(resourceModel{cpuFactor: 20})
 		d.offerLoad(rate, 2*time.Second)
 		d.requireService(d.offerLoad(rate, 2*time.Second), minGoodput*rate, 5*time.Second)
-		d.waiveLineageOf(d.getLeader(d.getTerm()+2))
+		d.waiveLineageOf(d.getLeader(d.getTerm() + 2))
 		applyFault(d.listLineageOf(d.getLeader(d.getTerm()+2)), (*node).cutPower, nil)
 		applyFault(d.listLineageOf(d.getLeader(d.getTerm()+3)), func(n *node) { n.resources.evidenceBytesPerSecond = linkBytesPerSecond }, nil)
 		d.offerLoad(rate, commitDeadline)
