@@ -9,7 +9,7 @@ Found by a model that tested calibration.
 **Fix.** Every drawn case counts. The new column `distinct` marks near-duplicates, and the other cases alone must be as many as the risks need, so that copies of one template support no profile.
 A sample file of release 0.4 supports no new profile. `status` reports a profile that was derived from one as a problem, until operators replace it.
 
-**Test.** `TestSampleBoundsTheErrorRateOfTrafficWithCopiesAndRedactions` draws traffic with an error rate of 6% for 40 seeds, of which at most 2 may get a `delta` of 0.05, and all must without errors. Also `TestCopiesAndRedactedCasesSupportNoRisk` and `TestSampleOfRelease04SupportsNoProfile`.
+**Test.** `TestSampleBoundsTheErrorRateOfTrafficWithCopiesAndRedactions` draws traffic with an error rate of 6% for 40 seeds, of which at most 2 may get a `delta` of 0.05, and all must without errors. Also `TestCopiesAndRedactedCasesSupportNoRisk`, `TestSampleOfRelease04SupportsNoProfile` and `TestProfileFromAReducedSampleIsAProblem`.
 
 **Cost.** Operators must run `sample votes` and `apply --votes` again for each domain that was calibrated by observation. The ledger does not enforce that.
 

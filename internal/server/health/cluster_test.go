@@ -127,3 +127,15 @@ func TestRefusalsOfOneClientShowNoFailingDomain(t *testing.T) {
 		t.Errorf("no domain is failing after %d refusals of other clients", maxUncommittedCount)
 	}
 }
+
+func TestProfileFromAReducedSampleIsAProblem(t *testing.T) {
+	for provenance, isProblem := range map[string]bool{"votes.csv; --min-distance 0.2": true, "votes.csv": false} {
+		log := genesistest.New(4, signing.Ed25519Verifier{}).Log
+		profile := log.FindDomain("access").Rule.Profile
+		profile.DrawCount, profile.Provenance = 1, provenance
+		problems := CollectCluster(t.Context(), mockSource{log, nil, 0}, time.Minute).ListProblems()
+		if strings.Contains(strings.Join(problems, ""), "declog sample votes access") != isProblem || len(problems) > 1 {
+			t.Errorf("with the provenance %q, the problems are %q", provenance, problems)
+		}
+	}
+}

@@ -51,6 +51,8 @@ type Domain struct {
 
 	// usable omits the validators that the domain has excluded.
 	usable validatorset.Set
+	// hasReducedSample is the result of policy.IsFromReducedSample.
+	hasReducedSample bool
 	// sufficientWaiver is the result of findSufficientWaiver.
 	sufficientWaiver string
 }
@@ -65,7 +67,7 @@ func (a assessor) assessDomain(source *genesis.Domain) Domain {
 	if rule := source.Rule; rule != nil {
 		domain.Threshold, domain.TotalWeight, domain.ProfileExpiresAtMs = rule.Threshold, rule.TotalWeight, rule.Profile.GetExpiresAtMs()
 		domain.usable, domain.Margin = usable, rule.GetMargin(usable)
-		domain.ZeroMinimumLineages = rule.ListZeroMinimums()
+		domain.ZeroMinimumLineages, domain.hasReducedSample = rule.ListZeroMinimums(), policy.IsFromReducedSample(rule.Profile)
 		for index, lineage := range rule.Lineages {
 			minimum := rule.GetMinimum(index)
 			if a.isWaived(source, lineage.Name) {
