@@ -8,19 +8,25 @@
 
 **Fix.** `judge/remote/attribution.go` alone decides. A failure after the request's headers were written, which the agent has not reported as transient, waits for a probe of its own endpoint.
 
-| Probe | Result |
+| Probes | Result |
 |---|---|
-| Passes | Final. A resumable agent gets the same `call_id` on the same endpoint after a lost connection, but not after a stream reset |
-| Fails | The case may move, and returns to this endpoint only after a probe has passed. The third such failure is final |
+| Pass for 5 s | Final. A resumable agent gets the same `call_id` on the same endpoint after a lost connection, but not after a stream reset |
+| One fails | The case may move, and returns to this endpoint only after a probe has passed. The fourth such failure is final |
 | Rate-limited | Another probe |
 
 The voter repeats no final error. `HandleProbeFailure` and its state are deleted.
 
 **Tests.** `TestEachRepeatedDeliveryHasACause` runs 48 seeded fault schedules against an agent that keeps its own record; 39 fail without the fix. `TestStreamResetOfAWorkingAgentIsFinal` and `TestLaterOutageRepeatsNoErrorOnACase` fail without it too.
 
-**Cost.** A failed call ends one probe later. An agent that crashes and is back before the probe abstains on its running cases, and so does one whose provider fails or changes its model for only some requests.
+**Cost.** A failed call keeps its slot for 5 s of probes. An agent that crashes and is back before the probe abstains on its running cases, and so does one whose provider fails or changes its model for only some requests.
+
+**Two regressions of the first version,** found by a model that tested the fix. Release 0.4 committed in both cases.
+- One passed probe made an error final. A provider that failed half of its requests for 3 s before an outage then escalated valid proposals. Probes must now pass for 5 s. An onset that is longer and fails no probe still looks like errors on cases.
+- The third failure was final, so three outages of 1 s escalated a proposal, although the manual allows a repetition after each of three. The fourth is now final.
+
+`TestProviderFailureIsRepeatedWithinItsLimits` has both, and fails on the first version.
 
 **Wrong guesses.**
 - Counting three deliveries in the voter would use up all three in one outage, because a retry after 100 ms precedes the third failed probe. Hence the wait for a passed probe.
-- One count for all endpoints would make a single outage of three endpoints final. So the count is per endpoint, and a case that stops its agents gets at most three deliveries at each. A validator's restart resets the counts.
+- One count for all endpoints would make a single outage of three endpoints final. So the count is per endpoint, and a case that stops its agents gets at most four deliveries at each. A validator's restart resets the counts.
 - Returning a lost connection of a resumable agent to the voter would let the retry reach another endpoint while the first still runs the call.

@@ -19,9 +19,11 @@ import (
 // of its endpoint has failed since. Every other failure is returned as an abstention without an error, which the caller must not repeat.
 
 const (
-	// maxUnexplainedFailures is the number of an endpoint's failures on one case, other than those reported as transient, at which
-	// the failure is final. Otherwise a case that stops its agent would be drawn until it is endorsed.
+	// maxUnexplainedFailures is the number of an endpoint's failures on one case, other than those reported as transient, that permit
+	// a repetition. Without it, a case that stops its agent would be drawn until it is endorsed.
 	maxUnexplainedFailures = 3
+	// maxConfirmationTime is how long probes must pass after an error on a live case. One can pass by chance while a provider degrades.
+	maxConfirmationTime = 5 * time.Second
 	// maxFailedCases exceeds the number of proposals that can be pending.
 	maxFailedCases = 1 << 20
 )
@@ -54,17 +56,20 @@ func (e *endpoint) deliverCase(ctx context.Context, current *call, c *justificat
 			return result
 		}
 		// The endpoint interrupts a call only after a probe has hung.
-		probeResult := callResult{kind: resultFailed, err: result.err}
+		probeResult, failedAt := callResult{kind: resultFailed, err: result.err}, e.agent.getHealthTime()
 		if result.kind != resultCanceled {
 			probeResult = e.awaitConclusiveProbe(ctx)
 		}
 		mayResume := e.isResumable && errors.Is(result.err, errConnectionLost)
+		if current.isLive && !mayResume && result.kind != resultTimeout && probeResult.kind == resultAssessed {
+			probeResult = e.confirmHealth(ctx, failedAt)
+		}
 		switch {
 		case probeResult.kind == resultCanceled:
 			return probeResult
 		case probeResult.kind != resultFailed && !mayResume:
 			return e.attributeToCase(result, current.isLive)
-		case e.recordFailure(caseID) >= maxUnexplainedFailures:
+		case e.recordFailure(caseID) > maxUnexplainedFailures:
 			return e.newCaseError()
 		case probeResult.kind != resultFailed:
 		case errors.Is(result.err, errLost):
@@ -136,7 +141,7 @@ func (e *endpoint) recordFailure(caseID signing.Digest) int {
 func (e *endpoint) permitRepetition(ctx context.Context, caseID signing.Digest) (refusal callResult, isPermitted bool) {
 	failures, hasFailed := e.failedCases.Get(caseID)
 	switch {
-	case failures.count >= maxUnexplainedFailures:
+	case failures.count > maxUnexplainedFailures:
 		return e.newCaseError(), false
 	case !hasFailed || e.probePassedAt.After(failures.latestAt):
 		return callResult{}, true
@@ -149,6 +154,15 @@ func (e *endpoint) permitRepetition(ctx context.Context, caseID signing.Digest) 
 	default:
 		return result, result.kind == resultAssessed
 	}
+}
+
+// confirmHealth probes until one fails, or the confirmation time after failedAt has passed.
+func (e *endpoint) confirmHealth(ctx context.Context, failedAt time.Time) callResult {
+	result := callResult{kind: resultAssessed}
+	for result.kind == resultAssessed && e.agent.getHealthTime().Sub(failedAt) < min(maxConfirmationTime, e.agent.options.JudgeTimeout/3) {
+		result = e.awaitConclusiveProbe(ctx)
+	}
+	return result
 }
 
 // awaitConclusiveProbe waits for a probe that fails from now on, or that starts from now on and is answered. A rate limit decides nothing.

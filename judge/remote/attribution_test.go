@@ -99,7 +99,7 @@ func (a *scriptedAgent) startEndpoint(t *testing.T, index int) Config {
 			a.deliveries, a.mayRepeat = append(a.deliveries, index), response == response503 || response == response429
 		case len(probeResponses) > 0:
 			response, probeResponses = probeResponses[0], probeResponses[1:]
-			a.mayRepeat = a.mayRepeat || response != response429 && a.deliveries[len(a.deliveries)-1] == index
+			a.mayRepeat = a.mayRepeat || response != response429 && response != responseEndorse && a.deliveries[len(a.deliveries)-1] == index
 		}
 		a.mutex.Unlock()
 		// The router must see a probe's failure after that of the call, as the agent has recorded them.
@@ -166,7 +166,7 @@ func TestEachRepeatedDeliveryHasACause(t *testing.T) {
 					if fault.isUnexplained() {
 						failureCounts[agent.deliveries[index]]++
 					}
-					if fault.isDueToCase() || failureCounts[agent.deliveries[index]] == 3 {
+					if fault.isDueToCase() || failureCounts[agent.deliveries[index]] == 4 {
 						expectedCount, expectedVerdict = index+1, pb.Verdict_VERDICT_ABSTAIN
 						break
 					}
@@ -179,7 +179,31 @@ func TestEachRepeatedDeliveryHasACause(t *testing.T) {
 	}
 }
 
+func TestProviderFailureIsRepeatedWithinItsLimits(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	outage := scriptedFault{response500, []string{response500}}
+	for name, test := range map[string]struct {
+		faults   []scriptedFault
+		expected pb.Verdict
+	}{
+		"gradual onset": {[]scriptedFault{{response500, []string{responseEndorse, responseEndorse, response500}}}, pb.Verdict_VERDICT_ENDORSE},
+		"three outages": {slices.Repeat([]scriptedFault{outage}, 3), pb.Verdict_VERDICT_ENDORSE},
+		"four outages":  {slices.Repeat([]scriptedFault{outage}, 4), pb.Verdict_VERDICT_ABSTAIN},
+	} {
+		t.Run(name, func(t *testing.T) {
+			agent := &scriptedAgent{faults: test.faults}
+			c, options := buildLiveCase(t)
+			agent.router.Store(newProbedRouter(t, options, agent.startEndpoint(t, 0)))
+			if vote := judgeUntilFinal(t, agent.router.Load(), c); vote.GetVerdict() != test.expected {
+				t.Errorf("the vote is {%v}, expected %v", vote, test.expected)
+			}
+		})
+	}
+}
+
 func TestStreamResetOfAWorkingAgentIsFinal(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	var deliveryCount atomic.Int64
 	address := startRawHandler(t, func(writer http.ResponseWriter, request *http.Request) {

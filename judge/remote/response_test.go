@@ -79,6 +79,7 @@ func TestRefusedResponseIsNotRetried(t *testing.T) {
 		"repeated":  {encodeRejection(""), encodeRejection("")},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			if vote := requestVote(t, startRawAgent(t, messages...)); vote.GetAbstentionReason() != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE {
 				t.Errorf("the vote is {%v}, expected the abstention for an error on the case", vote)
 			}
