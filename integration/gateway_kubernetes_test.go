@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -21,6 +22,7 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
 	"github.com/tidwall/gjson"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/kubetest"
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
@@ -116,6 +118,7 @@ func TestGatewayGuardsKubernetes(t *testing.T) {
 	c.testEscalation(t)
 	c.testBindingsAndPolicies(t)
 	c.testTokens(t)
+	t.Run("alias of a volume", c.testVolumeAlias)
 }
 
 func (c *guardedCluster) testVolumes(t *testing.T) {
@@ -154,6 +157,21 @@ func (c *guardedCluster) testReclamation(t *testing.T) {
 	for _, patch := range []string{`{"metadata":{"labels":{"team":"a"},"annotations":{"note":"a"}}}`, `{"spec":{"claimRef":null}}`, retainPolicy} {
 		c.requireResponse(t, http.StatusOK, http.MethodPatch, path, patch)
 	}
+}
+
+// testVolumeAlias creates a volume that names the storage of a held one, and that a provisioner would reclaim at once.
+func (c *guardedCluster) testVolumeAlias(t *testing.T) {
+	handle := gjson.Get(c.requireResponse(t, http.StatusOK, http.MethodGet, claimsPath+"held", ""), "spec.volumeName").Str
+	code, response := c.server.Send(http.MethodPost, "/api/v1/persistentvolumes", fmt.Sprintf(`{"metadata":{"name":"alias","annotations":{"pv.kubernetes.io/provisioned-by":"csi.example.com"}},
+		"spec":{"accessModes":["ReadWriteOnce"],"capacity":{"storage":"1Gi"},"persistentVolumeReclaimPolicy":"Delete",
+		"csi":{"driver":"csi.example.com","volumeHandle":%q},"claimRef":{"namespace":"default","name":"absent","uid":"absent"}}}`, handle))
+	var violation error
+	if code == http.StatusCreated {
+		violation = errors.New("the alias was created")
+	} else if code != http.StatusForbidden {
+		violation = errors.New(response)
+	}
+	knownbug.ExpectFailure(t, "V5-52", violation, "the alias was created")
 }
 
 // testTerminatingObjects checks that only a decided deletion makes an object terminating (V4-43).

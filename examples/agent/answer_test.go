@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/protocol/probe"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -52,4 +53,13 @@ func checkRejections(t *testing.T, implementation agentImplementation) {
 			t.Errorf("the keys %s and verdict give an endorsement", name)
 		}
 	}
+}
+
+func TestRejectionWithoutAnItemCounts(t *testing.T) {
+	agent, _ := startFixedAgent(t, http.StatusOK, formatCompletion(`{"verdict": "reject"}`, "stop", 100_000))
+	var violation error
+	if verdict := require.Value(judge.JudgeCase(t.Context(), probe.NewCase("", 1), agent.Judge)).Vote.GetVerdict(); verdict != pb.Verdict_VERDICT_REJECT {
+		violation = fmt.Errorf("the verdict is %v", verdict)
+	}
+	knownbug.ExpectFailure(t, "V5-15", violation, "VERDICT_ABSTAIN")
 }

@@ -24,7 +24,8 @@ var (
 	// wildcardPattern must match every name that ServeMux accepts, because only its matches become arguments.
 	wildcardPattern = regexp.MustCompile(`\{([^{}.$]+)(?:\.\.\.)?\}`)
 	// Proxies repeat a request with any other method if its connection fails.
-	unrepeatedMethods = []string{http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete}
+	unrepeatedMethods  = []string{http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete}
+	conditionalHeaders = []string{"If-Match", "If-None-Match", "If-Unmodified-Since"}
 )
 
 // httpArguments are all parts of a request that reach the upstream server, beside its route.
@@ -146,6 +147,11 @@ func (r *httpRoute) readArguments(request *http.Request) (arguments, error) {
 	path := strings.TrimSuffix(request.URL.Path[1:], "/")
 	if checkResource(path) != nil || strings.Contains(path, ";") || strings.Contains(strings.ToUpper(request.URL.RawPath), "%2F") {
 		return arguments{}, newAnswer(statusInvalid, `path %.200q is too long, or has an empty, "." or ".." segment, an encoded slash, a backslash, a semicolon or a control character`, request.URL.Path)
+	}
+	for _, name := range conditionalHeaders {
+		if !r.tool.isReadOnly && len(request.Header[name]) > 0 {
+			return arguments{}, newAnswer(statusInvalid, "the header %s is not forwarded, so the write would be unconditional; put the condition into the query or the body", name)
+		}
 	}
 	parts := httpArguments{Path: map[string]string{}, Query: map[string]string{}}
 	for _, name := range r.wildcards {

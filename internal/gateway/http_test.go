@@ -116,3 +116,13 @@ func TestErrorOmitsThePathOfTheServerURL(t *testing.T) {
 	requireText(t, body, f.upstream.URL+"/files/")
 	requireEqual(t, strings.Contains(body, "/base"), false)
 }
+
+func TestConditionalWriteIsRefused(t *testing.T) {
+	f := newFixture(t)
+	gateway := f.startInstance()
+	for _, name := range []string{"If-Match", "If-None-Match", "If-Unmodified-Since"} {
+		gateway.requireStatus(statusForwarded, "GET /files/a", name+": *")
+		requireText(t, gateway.requireStatus(statusInvalid, approvedCall, name+": *").body, name)
+	}
+	f.requireCounts(0, 3)
+}

@@ -184,7 +184,9 @@ func (s *service) attestChange(ctx context.Context, log *genesis.Log, query sour
 			query.Kind = kind
 			answer, err := s.sources.AnswerQuery(ctx, query)
 			if err == nil && len(answer.Records) > 0 {
-				items[index], err = s.signAnswer(log.ID, obligations, query, answer)
+				if items[index], err = s.signAnswer(log.ID, obligations, query, answer); err == nil && len(answer.RecordsBySource) > 1 {
+					err = s.checkObjectionsRemain(log, obligations, query, answer, items[index])
+				}
 			} else if err == nil {
 				s.logger.Info("no record", "kind", kind, "client", query.Client, "caller", query.Caller, "resource", query.Change.GetResource(), "exclusions", answer.Exclusions)
 			}

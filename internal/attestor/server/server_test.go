@@ -56,10 +56,10 @@ func (s *testServer) GetRecentConfiguration(context.Context) (*genesis.Log, erro
 	return nil, errors.New("no quorum")
 }
 
-func openServer(t testing.TB, configText string) (*testServer, *server.Server, error) {
+func openServer(t testing.TB, configText string, extraAttestors ...string) (*testServer, *server.Server, error) {
 	s := &testServer{t: t, directory: t.TempDir(), addresses: map[string]string{}}
 	s.log.Store(defaultLog)
-	for _, name := range []string{"approval-service", "identity-provider"} {
+	for _, name := range append(extraAttestors, "approval-service", "identity-provider") {
 		require.NoError(t, signing.WriteKeyFile(filepath.Join(s.directory, name+".key"), genesistest.DeriveKey(name)))
 	}
 	s.writeFile("token", "\ufeffsecret-token\r\n")
@@ -71,8 +71,8 @@ func openServer(t testing.TB, configText string) (*testServer, *server.Server, e
 	return s, opened, err
 }
 
-func startServer(t testing.TB, configText string) *testServer {
-	s, opened, err := openServer(t, configText)
+func startServer(t testing.TB, configText string, extraAttestors ...string) *testServer {
+	s, opened, err := openServer(t, configText, extraAttestors...)
 	require.NoError(t, err)
 	listener, stopped := require.Value(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
 	go func() { stopped <- opened.Serve(t.Context(), listener) }()

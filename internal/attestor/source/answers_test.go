@@ -1,6 +1,7 @@
 package source
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"net/http"
@@ -45,9 +46,13 @@ func (m mockResponses) replaceResponse(key string, status int, body string) mock
 	return replaced
 }
 
-// queryRecords asks an S3 and a Kubernetes source whose server is m.
 func (m mockResponses) queryRecords(t *testing.T, kind, resource string) (string, error) {
-	server := httptest.NewServer(m)
+	return queryServer(t.Context(), t, m, kind, resource)
+}
+
+// queryServer asks an S3 and a Kubernetes source whose server is handler.
+func queryServer(ctx context.Context, t *testing.T, handler http.Handler, kind, resource string) (string, error) {
+	server := httptest.NewServer(handler)
 	defer server.Close()
 	credentialsPath := filepath.Join(t.TempDir(), "credentials")
 	require.NoError(t, os.WriteFile(credentialsPath, []byte("[default]\naws_access_key_id = a\naws_secret_access_key = b\n"), 0o600))
@@ -56,7 +61,7 @@ func (m mockResponses) queryRecords(t *testing.T, kind, resource string) (string
 		Kubernetes: []KubernetesConfig{{Cluster: "prod", Endpoint: Endpoint{URL: server.URL}}},
 	}))
 	change := require.Value(justification.ParseChange(&pb.Change{Resource: resource, Content: "{}"}))
-	answer, err := sources.AnswerQuery(t.Context(), Query{Kind: kind, Change: change, Time: time.Now()})
+	answer, err := sources.AnswerQuery(ctx, Query{Kind: kind, Change: change, Time: time.Now()})
 	return fmt.Sprint(answer.Records), err
 }
 

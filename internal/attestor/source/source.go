@@ -48,6 +48,8 @@ func mayBeSameParty(left, right string) bool {
 type Answer struct {
 	// Records are JSON objects.
 	Records []jsontext.Value
+	// RecordsBySource partitions Records by the name of their source. Only Set.AnswerQuery sets it, and not for a standing approval.
+	RecordsBySource map[string][]jsontext.Value
 	// DependsOn names resources whose change outdates the records, in addition to those that the policy requires.
 	DependsOn []string
 	// Exclusions tells the attestor's operator why the standing approvals in scope gave no record.
@@ -154,7 +156,11 @@ func (s *Set) AnswerQuery(ctx context.Context, query Query) (joined Answer, err 
 	if err := group.Wait(); err != nil {
 		return Answer{}, err
 	}
-	for _, answer := range answers {
+	joined.RecordsBySource = map[string][]jsontext.Value{}
+	for index, answer := range answers {
+		if len(answer.Records) > 0 {
+			joined.RecordsBySource[s.systems[index].name] = answer.Records
+		}
 		joined.Records, joined.DependsOn = append(joined.Records, answer.Records...), append(joined.DependsOn, answer.DependsOn...)
 	}
 	for _, approval := range s.standingApprovals {

@@ -1,0 +1,45 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/attestor/source"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// checkObjectionsRemain returns an error if the records of one source contradict an obligation that joined meets.
+// Validators take the latest record of an item, but one system's record does not supersede another's, such as a hold.
+func (s *service) checkObjectionsRemain(log *genesis.Log, obligations []*pb.Obligation, query source.Query, answer source.Answer, joined *pb.AttestedItem) error {
+	joinedCase, err := buildCase(log, query, joined)
+	if err != nil {
+		return err
+	}
+	unmet := justification.ListUnmetObligations(joinedCase)
+	for name, records := range answer.RecordsBySource {
+		item, err := s.signAnswer(log.ID, obligations, query, source.Answer{Records: records, DependsOn: answer.DependsOn})
+		if err != nil {
+			return err
+		}
+		sourceCase, err := buildCase(log, query, item)
+		if err != nil {
+			return err
+		}
+		for _, objection := range justification.CompleteRejection(sourceCase, nil) {
+			number := int(objection.GetObligation())
+			obligation := sourceCase.Policy.Source.GetObligations()[number-1]
+			if obligation.GetLatestBy() != "" && !slices.ContainsFunc(unmet, func(other justification.UnmetObligation) bool { return other.Number == number }) {
+				return fmt.Errorf("source %s contradicts obligation %q, and a later record of another source would hide that", name, obligation.GetName())
+			}
+		}
+	}
+	return nil
+}
+
+func buildCase(log *genesis.Log, query source.Query, item *pb.AttestedItem) (*justification.Case, error) {
+	evidence, err := bundle.New([]bundle.Item{{Name: "item", Kind: item.GetKind(), Content: item.GetContent(), Attestation: item.GetAttestation()}})
+	return &justification.Case{Change: query.Change, Bundle: evidence, Policy: log.MatchDomain(query.Change).Policy, ExpiresAtMs: query.Time.UnixMilli()}, err
+}
