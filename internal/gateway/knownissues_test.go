@@ -34,7 +34,9 @@ func TestCanceledMCPCallIsNotForwarded(t *testing.T) {
 	sendMessage := func(members string) {
 		request := require.Value(http.NewRequestWithContext(t.Context(), http.MethodPost, gateway.baseURL+"/mcp/files", strings.NewReader(`{"jsonrpc":"2.0",`+members+`}`)))
 		request.Header = http.Header{"Authorization": {"Bearer " + annToken}, "Content-Type": {"application/json"}, "Accept": {"application/json, text/event-stream"}}
-		require.NoError(t, require.Value(httpClient.Do(request)).Body.Close())
+		response, err := httpClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
 	}
 	cancelCall := func(*bundle.Bundle) { sendMessage(`"method":"notifications/cancelled","params":{"requestId":1}`) }
 	gateway = f.startFaultyInstance(&faultyCluster{editEvidence: cancelCall}, func(config *Config) {
