@@ -2,6 +2,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		return nil
 	}
 	command, err := root.ExecuteContextC(ctx)
-	if err == nil {
+	if err = cmp.Or(err, app.CheckOutput()); err == nil {
 		return console.ExitSuccess
 	}
 	if exitCode == console.ExitUsage {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 )
@@ -45,9 +46,10 @@ func NewUsageError(format string, arguments ...any) error {
 
 // Application holds what all commands share.
 type Application struct {
-	JSONOutput bool
-	Stdout     io.Writer
-	Stderr     io.Writer
+	JSONOutput  bool
+	Stdout      io.Writer
+	Stderr      io.Writer
+	outputError atomic.Pointer[error]
 }
 
 // NewParentCommand returns a command for which a missing or unknown subcommand is a usage error.

@@ -53,8 +53,18 @@ func EscapeText(text string) string { return audit.EscapeText(text) }
 // PrintText writes a line to standard output unless --json is set.
 func (app *Application) PrintText(format string, arguments ...any) {
 	if !app.JSONOutput {
-		fmt.Fprintf(app.Stdout, format+"\n", arguments...)
+		if _, err := fmt.Fprintf(app.Stdout, format+"\n", arguments...); err != nil {
+			app.outputError.CompareAndSwap(nil, &err)
+		}
 	}
+}
+
+// CheckOutput returns the first error of PrintText.
+func (app *Application) CheckOutput() error {
+	if err := app.outputError.Load(); err != nil {
+		return fmt.Errorf("write the output: %w", *err)
+	}
+	return nil
 }
 
 func WriteIndented(output io.Writer, lines []string) {

@@ -33,6 +33,7 @@ Query the files with DuckDB or another engine, and pass DIRECTORY to 'redact --e
 			defer cluster.Close()
 			reader.SelectFirstIndex(command, app, cluster)
 			exporter.Cluster, exporter.Directory, exporter.Range = cluster, arguments[0], reader.getRange()
+			exporter.RequiresContinuity = !command.Flags().Changed("from")
 			var entryCount, total uint64
 			if !reader.follow {
 				exporter.RequiresFirstEntry = command.Flags().Changed("from") && reader.FirstIndex > 0

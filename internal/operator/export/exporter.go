@@ -24,6 +24,8 @@ type Exporter struct {
 	Range     audit.LogRange
 	// RequiresFirstEntry makes Run fail if the log ends before Range.
 	RequiresFirstEntry bool
+	// RequiresContinuity makes Run fail if Range begins after the end of an earlier part.
+	RequiresContinuity bool
 	// Parallelism bounds the manifests in flight.
 	Parallelism int
 	// PartInterval is the time from a part's first entry to its publication, and thus the work that a crash can discard.
@@ -38,7 +40,10 @@ func (e Exporter) Run(ctx context.Context) error {
 		return err
 	}
 	parts, err := listParts(e.Directory, 0, math.MaxUint64)
-	if len(parts) > 0 {
+	if err == nil && e.RequiresContinuity {
+		err = checkContinuity(parts, e.Range.FirstIndex)
+	}
+	if err == nil && len(parts) > 0 {
 		err = parts[len(parts)-1].checkHistory(ctx, e.Cluster, e.Directory, e.Range.Timeout)
 	}
 	for _, p := range parts {
@@ -55,6 +60,20 @@ func (e Exporter) Run(ctx context.Context) error {
 		return e.checkFirstEntry()
 	}
 	return err
+}
+
+// checkContinuity fails if the last of parts that begins at or before firstIndex, the first retained entry, ends before it.
+func checkContinuity(parts []part, firstIndex uint64) error {
+	endIndex := firstIndex
+	for _, p := range parts {
+		if p.firstIndex <= firstIndex {
+			endIndex = p.endIndex
+		}
+	}
+	if endIndex < firstIndex {
+		return fmt.Errorf("retention has deleted the entries from index %d to %d before their export; add --from %d to continue with that gap", endIndex, firstIndex-1, firstIndex)
+	}
+	return nil
 }
 
 func (e Exporter) checkFirstEntry() error {

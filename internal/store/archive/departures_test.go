@@ -2,12 +2,14 @@ package archive
 
 import (
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
@@ -133,4 +135,19 @@ func TestConversionIsRepeatedWhenTheObjectStoreReturns(t *testing.T) {
 		c.restartServices((*Service).GetProgress)
 		c.checkQueuedOnce(c.sealedIndexes)
 	}
+}
+
+func TestDepartedValidatorWithholdsTheRationaleOfARedactedEntryFromALyingSuccessor(t *testing.T) {
+	t.Parallel()
+	c := newConversion(t)
+	c.redactEntries(c.entries[3])
+	var violation error
+	digest := sha256.Sum256(makeRationale(3))
+	c.replaceVoter(nil).server.ServeRead(0, &pb.SegmentReadRequest{OldRationaleDigest: digest[:]}, func(response *pb.SegmentReadResponse) {
+		if len(response.GetData()) > 0 {
+			violation = errors.New("the text of a redacted entry is served")
+		}
+	})
+	c.runFor(time.Second)
+	knownbug.ExpectFailure(t, "V5-2", violation, "is served")
 }
