@@ -185,6 +185,6 @@ func calibrateFile(app *console.Application, path string, flags *calibrateFlags)
 	for _, domain := range slices.Sorted(maps.Keys(reports)) {
 		app.PrintCalibrationReport(domain, reports[domain])
 	}
-	fmt.Fprintln(app.Stdout, calibration.RiskNotice)
-	return nil
+	_, err = fmt.Fprintln(app.Stdout, calibration.RiskNotice)
+	return err
 }
