@@ -58,7 +58,7 @@ func TestRationalesOfEachReleaseAreConvertedAndStayRedactable(t *testing.T) {
 	require.SkipIfShort(t)
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)
-	for _, path := range require.Value(filepath.Glob("testdata/version*")) {
+	for _, path := range require.Value(filepath.Glob("testdata/version[1-3]")) { // Later releases wrote bundles.
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			c := unpackCluster(t, executable, filepath.Base(path), "sigkill")
 			switch filepath.Base(path) {
