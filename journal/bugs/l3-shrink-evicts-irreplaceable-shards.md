@@ -24,4 +24,17 @@ The catalog groups segments into subtrees, so it attributes an earlier code also
 
 ## Cost
 
-Such a validator exceeds its hot window until its own store, or enough of the others, work again.
+Once its window is full, such a validator stops following the log until its own store, or enough of the others, work again. Commits that need it wait.
+
+## A regression
+
+The first fix let that validator exceed its window without a bound. A model that tested it filled a disk of three windows, after which the store did not open, even with the object store repaired.
+No other window fills in this case, so nothing paused admission. The pause now holds even if the others need the validator. It cannot become permanent, because the upload that ends it needs no further block. The test now also checks the window and the return.
+
+## What remains
+
+The same model showed the loss with two *validators* down after the shrink, and the departed ones too. The other five evict what they have archived, two of them lose their disks, and the segment has 3 of 4 objects.
+The returning validators still have their hot shards, but did not build their objects from them.
+
+Suspending all eviction until the segments tolerate `t` losses was considered and not built. A silent validator counts as holding nothing, so `t` ordinary faults soon after a completed shrink would pause admission, unless each validator recorded that the tolerance was once reached.
+One that had missed that moment would then grow alone, or stop and serve no blocks to those whose return it awaits. Rebuilding the object from the hot shard, without the sealed header, looks like the sounder fix.

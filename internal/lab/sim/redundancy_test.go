@@ -47,14 +47,15 @@ func TestValidatorKeepsAnUnarchivedShardThatAShrinkMakesIrreplaceable(t *testing
 				s.operator.changeMembership(nil, s.nodes[7:])
 				s.runUntilChanged()
 				defer s.startSteadyLoad(archiveLoadInterval)()
-				s.runUntilEvicted(s.nodes[stoppedCount:7])
-				s.runFor(30 * time.Second)
+				s.runFor(2 * time.Minute)
 				n := s.nodes[0]
+				n.checkWindowIsKept()
 				if hasShard := n.process.hasShard(n.process.store, last.GetEpoch(), last.GetDecision().GetEncoding()); hasShard != (stoppedCount == 2) {
 					s.failf("%v has its shard of entry %d: %t; its status is {%v}", n, last.GetIndex(), hasShard, n.getArchiveStatus())
 				}
 				startBuckets()
 				s.runUntilEvicted(s.nodes[:7])
+				s.runUntil(time.Minute, pollInterval, func() error { return n.process.replica.GetIngress().CheckCapacity() })
 			})
 		})
 	}

@@ -18,8 +18,13 @@ func (in *Ingress) updateOverflow() {
 	if usage.IsFull && usage.UsedBytes > usage.LimitBytes && in.monitor.reports.CountPinnedAbove(usage.GetFullBytes()) >= in.config.Log.Committee.GetQuorumSize() {
 		in.overflowError = fmt.Errorf("%w: it has stopped following the log, because the other validators keep more data than its hot_window_bytes of %d", ErrUnavailable, usage.LimitBytes)
 	}
+	// This pause holds even if the others need the validator, because a full disk would outlast the outage. Its own upload ends it, which needs no block.
+	if usage.KeepsIrreplaceable && usage.UsedBytes > usage.LimitBytes {
+		in.overflowError = fmt.Errorf("%w: it has stopped following the log, because its hot window of %d bytes is full of shards of an earlier committee that too few object stores hold; repair its object store",
+			ErrUnavailable, usage.LimitBytes)
+	}
 	if in.overflowError != nil && !hadOverflowed {
-		in.config.Logger.Error("the hot window is too small", "error", in.overflowError)
+		in.config.Logger.Error("the hot window has overflowed", "error", in.overflowError)
 	}
 }
 

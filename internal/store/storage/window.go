@@ -184,6 +184,8 @@ type WindowUsage struct {
 	UnsealedBytes uint64
 	// IsFull means that the data which cannot be deleted yet leaves no room for new proposals.
 	IsFull bool
+	// KeepsIrreplaceable means that only SetIrreplaceableHeight prevents the next eviction. No other validator's window fills then.
+	KeepsIrreplaceable bool
 	// ReserveBytes is what claims may still add. It leaves room for the blocks of an idle log.
 	ReserveBytes uint64
 	// NeedsSeal means that the window is full or nearly so, and that the oldest data which cannot be deleted awaits a snapshot or a seal.
@@ -207,6 +209,9 @@ func (s *Store) GetWindowUsage() WindowUsage {
 	usage := WindowUsage{
 		UsedBytes: s.getUsedBytes(trimmedCount), PinnedBytes: s.getUsedBytes(pinned), LimitBytes: s.hotBytes, FirstIndex: s.window.getStartIndex(trimmedCount),
 		IsFull: s.exceedsWindow(pinned, admissionThreshold) || s.isEvictionSuspended && s.exceedsWindow(trimmedCount, partitionsPerWindow),
+	}
+	if oldest := partitions[trimmedCount]; oldest.End != nil && !s.isEvictionSuspended {
+		usage.KeepsIrreplaceable = s.isSealed(*oldest.End) && !s.isArchived(oldest) && s.isIrreplaceable(trimmedCount)
 	}
 	usage.UnsealedBytes = s.getUnsealedBytes(usage.PinnedBytes)
 	usage.ReserveBytes = s.hotBytes - min(usage.PinnedBytes, s.hotBytes)
@@ -257,6 +262,10 @@ func (s *Store) rotatePartition() {
 	}
 }
 
+func (s *Store) isIrreplaceable(position int) bool {
+	return max(s.window.getStart(position).Height, s.archived.Height) < s.irreplaceableHeight
+}
+
 // isTrimDue reports whether the first partition with log segments must lose them. Above admissionThreshold that includes
 // history which only other validators have archived, unless it is irreplaceable.
 func (s *Store) isTrimDue() bool {
@@ -265,7 +274,7 @@ func (s *Store) isTrimDue() bool {
 	if s.isEvictionSuspended || oldest.End == nil || !s.snapshotEnd.contains(*oldest.End) {
 		return false
 	}
-	isReplaceable := s.isSealed(*oldest.End) && max(s.window.getStart(position).Height, s.archived.Height) >= s.irreplaceableHeight
+	isReplaceable := s.isSealed(*oldest.End) && !s.isIrreplaceable(position)
 	return s.isArchived(oldest) && s.exceedsWindow(position, evictionThreshold) || isReplaceable && s.exceedsWindow(position, admissionThreshold)
 }
 
