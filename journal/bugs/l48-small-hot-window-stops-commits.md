@@ -22,4 +22,5 @@ And the peers reported their whole open partition as pinned, up to 8 GiB, even o
 
 ## Cost
 
-A validator that commits need exceeds its window. While the object stores stay down, it may alternate between following and pausing.
+A validator that commits need exceeds its window. While the object stores stay down, it may alternate between following and pausing, and nothing but its peers' windows bounds its disk.
+`core/small-hot-window-stops-commits-permanently` passes, with and without its trigger.

@@ -18,6 +18,7 @@ A proof of a fork only made a validator unready until its next checkpoint, so a 
 ## What stays
 
 The second history keeps committing until operators stop it. The keys of a retired committee can sign a conflicting epoch proof or certificate, so a proof that stopped admission would let them stop a healthy log for good.
+`TestValidatorWithAProofOfASecondHistoryAdmitsNothing` is expected to fail. A proof under the *current* committee's keys could stop admission safely, but that is not built.
 A holder whose hashes the peers have deleted proves nothing to them. It stays unready, and `status` shows that cause for it.
 
 ## Tests

@@ -21,6 +21,7 @@ The review also proposed a slot per client until a callback has run. With callba
 ## Tests
 
 `TestLoopSkipsTheCallbackOfACanceledCall`. `TestCheckAdmissionNeedsResponsiveThreshold` now also requires the right refusal for an attempt without a change, which no policy could have matched.
+In `api/lookups-of-one-client-stop-all-commits`, the other client now commits after 0.2 s.
 
 ## What remains
 

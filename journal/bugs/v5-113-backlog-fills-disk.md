@@ -25,8 +25,9 @@ The first budget was 0 above 15/16. The simulator then evicted nothing until nea
 ## Tests
 
 `TestBacklogKeepsTheDiskWithinTheHotWindow`, with and without a restart. `TestUndecidedProposalDoesNotFillTheWindow` is the twin.
+`scale/burst-with-slow-judges-fills-disk` and `scale/restart-with-backlog-fills-disk` now peak at 115 MiB of the permitted 144.
 
 ## What remains
 
-Admission reserves no room for the votes and entries of a backlog. In a simulated window of 2 MiB, the blocks with the votes of 47 pending proposals took the directory to 1.4 times the window. The test therefore uses 16 MiB.
+Admission reserves no room for the votes and entries of a backlog. In a simulated window of 2 MiB, the blocks with the votes of 47 pending proposals took the directory to 1.4 times the window. The test therefore uses 16 MiB, and `TestVotesOfABacklogKeepTheDiskWithinTheHotWindow` is expected to fail.
 A disk that something else has filled still does not open until space is freed.

@@ -16,7 +16,7 @@ A request begins no lower than the sealed size while the gap has unsealed entrie
 
 ## Tests
 
-`TestReturningValidatorGetsTheUnsealedEntriesWithoutTheSealedOnes` stops the object stores, so it does not depend on where a subtree ends. The script, `core/returning-validator-never-gets-unsealed-entries`, does, and had once passed by chance.
+`TestReturningValidatorGetsTheUnsealedEntriesWithoutTheSealedOnes` stops the object stores, so it does not depend on where a subtree ends. The script, `core/returning-validator-never-gets-unsealed-entries`, does, and had once passed by chance. It passes, with and without its trigger.
 
 ## Cost
 

@@ -20,6 +20,12 @@ Only `EIO` counted as damage, and only in some reads. The scrub treated any othe
 
 The first version replaced a slot file only when the scrub's probe hit the fault. After a read had registered a gap there, the probe skipped those slots, so they were fetched again and again into the same unreadable file. Now any read of a slot marks its file.
 
+## The first fix was incomplete
+
+A model that tested it corrupted the ext4 inode of an index table, an identity file, the safety file and a watermark. Each still restarted the validator forever.
+The tests had injected only read errors, but such a name can be neither deleted nor replaced by a rename. Its directory can be renamed, so the store now does that, and moves the intact files back.
+It skips an identity file or a fence with a corrupt inode. `TestCorruptInodeDoesNotPreventAStart` and `TestCorruptInodeDoesNotPreventTheNextSave` model that fault for each file.
+
 ## Tests
 
 `TestUnreadableFileDoesNotPreventAStart` (each file with each of the three errors), `TestStartSkipsOnlyTheUnreadablePageOfASegment` and `TestEachKindOfFileSurvivesEachFault` fail without the fix.
@@ -28,4 +34,4 @@ The first version replaced a slot file only when the scrub's probe hit the fault
 
 ## Cost and limit
 
-A transient `EIO` during a start now costs a repair from the peers instead of a retry. A slot file or a directory whose own inode is corrupt cannot be replaced, and still needs `fsck` or an empty data directory.
+A transient `EIO` during a start now costs a repair from the peers instead of a retry. The data directory itself cannot be renamed, so a corrupt inode of `LOCK`, `epochs`, `redactions` or a subdirectory still needs `fsck` or an empty data directory.

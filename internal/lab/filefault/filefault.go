@@ -23,6 +23,8 @@ type unreadableFile struct {
 	// file keeps the inode number from being reused.
 	file *os.File
 	err  error
+	// isInodeCorrupt extends err to all operations on the name.
+	isInodeCorrupt bool
 }
 
 // New returns an FS without faults.
@@ -36,7 +38,7 @@ func (f *FS) injectReadError(operation errorfs.Op) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	fault, isFound := f.unreadable[operation.Path]
-	if !isFound || operation.Kind != errorfs.OpFileRead && operation.Kind != errorfs.OpFileReadAt {
+	if !isFound || !fault.isInodeCorrupt && operation.Kind != errorfs.OpFileRead && operation.Kind != errorfs.OpFileReadAt {
 		return nil
 	}
 	damaged, damagedErr := fault.file.Stat()
@@ -54,9 +56,41 @@ func (f *FS) FailReads(path string, readError error) error {
 	if err == nil {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		f.unreadable[path] = unreadableFile{file, readError}
+		f.unreadable[path] = unreadableFile{file: file, err: readError}
 	}
 	return err
+}
+
+// CorruptInode makes each operation on the name at path fail as ext4 does, until its directory is renamed.
+func (f *FS) CorruptInode(path string) error {
+	if err := f.FailReads(path, syscall.EBADMSG); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	fault := f.unreadable[path]
+	fault.isInodeCorrupt = true
+	f.unreadable[path] = fault
+	return nil
+}
+
+// Rename fails if newPath has a corrupt inode. errorfs passes only oldPath to its injector.
+func (f *FS) Rename(oldPath, newPath string) error {
+	if err := f.injectReadError(errorfs.Op{Kind: errorfs.OpRename, Path: newPath}); err != nil {
+		return err
+	}
+	return f.FS.Rename(oldPath, newPath)
+}
+
+// RemoveAll fails if a file in the directory at path has a corrupt inode.
+func (f *FS) RemoveAll(path string) error {
+	names, _ := f.List(path) // The path may be a file, or absent.
+	for _, name := range names {
+		if _, err := f.Stat(f.PathJoin(path, name)); errors.Is(err, syscall.EBADMSG) {
+			return err
+		}
+	}
+	return f.FS.RemoveAll(path)
 }
 
 // Faults has each kind of damage to the file at path, by name.

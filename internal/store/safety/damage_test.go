@@ -71,3 +71,19 @@ func TestUnreadableSectorCountsAsDamaged(t *testing.T) {
 		})
 	}
 }
+
+func TestCorruptInodeDoesNotPreventTheNextSave(t *testing.T) {
+	owner := newLocation().Owner
+	for _, key := range []string{owner.formatLocalKey(fileName), owner.formatLocalKey(watermarkName), owner.formatOwnerlessKey()} {
+		t.Run(filepath.Base(key), func(t *testing.T) {
+			files := filefault.New()
+			location := Location{files, t.TempDir(), owner}
+			require.Value(Create(location, testLog, buildState(1)))
+			require.NoError(t, files.CorruptInode(location.getKeyPath(key)))
+			file, err := Open(location, testLog, nil)
+			require.NoError(t, err)
+			require.NoError(t, file.Save(buildState(2)))
+			requireOpenedState(t, location, nil, buildState(2), 0)
+		})
+	}
+}

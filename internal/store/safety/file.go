@@ -225,7 +225,15 @@ func (f *File) writeSlot(record []byte) error {
 // replaceFile writes both slots atomically. It precedes the fence, which destroys what a conversion needs.
 func (f *File) replaceFile(record []byte) error {
 	content := bytes.Repeat(encodeSlot(f.sequence, record, f.slotBytes/sectorBytes), copyCount*slotCount)
-	if err := f.location.openDirectory().Put(f.location.formatLocalKey(fileName), content); err != nil {
+	return f.putContent(content)
+}
+
+func (f *File) putContent(content []byte) error {
+	directory, key := f.location.openDirectory(), f.location.formatLocalKey(fileName)
+	if err := directory.ReleaseKey(key); err != nil {
+		return err
+	}
+	if err := directory.Put(key, content); err != nil {
 		return err
 	}
 	return fenceEarlierReleases(f.location)
@@ -238,8 +246,5 @@ func (f *File) Discard() error {
 		return nil
 	}
 	f.isDiscarded = true
-	if err := f.location.openDirectory().Put(f.location.formatLocalKey(fileName), nil); err != nil {
-		return err
-	}
-	return fenceEarlierReleases(f.location)
+	return f.putContent(nil)
 }

@@ -97,7 +97,7 @@ func fenceEarlierReleases(location Location) error {
 	directory, temporaryKey := location.openDirectory(), location.formatOwnerlessKey()+".fence"+location.formatSuffix()
 	for _, key := range location.listEarlierKeys() {
 		path := location.getKeyPath(key)
-		if height, _, _ := readWatermarkRecord(directory, key); height != fenceHeight {
+		if height, _, _ := readWatermarkRecord(directory, key); height != fenceHeight && !directory.HasCorruptInode(key) { // An earlier release cannot read that either.
 			// Validators that share the directory would share the temporary file of a Put of the ownerless key.
 			if err := directory.Put(temporaryKey, encodeWatermark(fenceHeight)); err != nil {
 				return err

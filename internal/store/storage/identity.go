@@ -52,6 +52,10 @@ func loadIdentity(root directory, options Options) (*identity, error) {
 		return nil, err
 	}
 	for _, name := range staleNames {
+		if root.hasCorruptInode(name) {
+			options.Logger.Error("the identity has only one copy until fsck has repaired the other", "path", root.getPath(name))
+			continue
+		}
 		if err := root.writeChecksummed(name, encoded); err != nil {
 			return nil, err
 		}

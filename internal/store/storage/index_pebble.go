@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
+	"slices"
 	"sort"
 	"strings"
 	"sync"
@@ -39,10 +40,13 @@ type pebbleIndex struct {
 // closing the store then deletes the index, so that the next Open registers it as lost.
 func OpenPebbleIndex(fs vfs.FS, path string, hotBytes uint64, logger *slog.Logger) (Index, error) {
 	index := &pebbleIndex{directory: directory{fs, path}}
-	err := index.openDatabase(hotBytes, logger)
+	err := index.checkInodes()
+	if err == nil {
+		err = index.openDatabase(hotBytes, logger)
+	}
 	if errno, isErrno := errors.AsType[syscall.Errno](err); err != nil && (!isErrno || errno == syscall.ENOENT || index.isCorrupt.Load()) {
 		logger.Error("deleting the unreadable index", "path", path, "error", err)
-		if err = fs.RemoveAll(path); err == nil {
+		if err = index.removeFiles(); err == nil {
 			err = index.openDatabase(hotBytes, logger)
 		}
 	}
@@ -50,6 +54,23 @@ func OpenPebbleIndex(fs vfs.FS, path string, hotBytes uint64, logger *slog.Logge
 		return nil, fmt.Errorf("open index: %w", err)
 	}
 	return index, nil
+}
+
+// checkInodes precedes Pebble, which would fail only when it reads or deletes such a file.
+func (p *pebbleIndex) checkInodes() error {
+	names, _ := p.directory.fs.List(p.directory.path) // Pebble reports that error.
+	if index := slices.IndexFunc(names, p.directory.hasCorruptInode); index >= 0 {
+		return fmt.Errorf("%w: the inode of %s", ErrCorrupt, names[index])
+	}
+	return nil
+}
+
+func (p *pebbleIndex) removeFiles() error {
+	err := p.directory.fs.RemoveAll(p.directory.path)
+	if IsReadFault(err) {
+		_, err = p.directory.moveAside()
+	}
+	return err
 }
 
 func (p *pebbleIndex) openDatabase(hotBytes uint64, logger *slog.Logger) (err error) {
@@ -232,7 +253,7 @@ func (p *pebbleIndex) close() error {
 	p.filterLoader.Wait()
 	err := p.db.Close()
 	if p.isCorrupt.Load() {
-		err = errors.Join(err, p.directory.fs.RemoveAll(p.directory.path))
+		err = errors.Join(err, p.removeFiles())
 	}
 	return err
 }

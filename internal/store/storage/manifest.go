@@ -183,6 +183,9 @@ func (d *snapshotDirectory) writeSnapshot(next *manifest, parts [][]byte) error 
 			name = formatPartName(part)
 		}
 		if !isUsed[name] {
+			if err := d.directory.releaseName(name); err != nil {
+				return err
+			}
 			if err := d.directory.writeChecksummed(name, part); err != nil {
 				return err
 			}

@@ -136,6 +136,7 @@ func (s *Store) loadDirectory(options Options) (*Recovered, error) {
 		return nil, err
 	}
 	s.log.marker = secrets.Marker
+	s.log.usesSpare = s.log.usesSpare && !s.log.directory.hasCorruptInode(spareFileName)
 	if s.keyCipher, err = aes.NewCipher(secrets.IndexKey[:]); err != nil {
 		return nil, err
 	}

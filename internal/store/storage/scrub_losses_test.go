@@ -136,20 +136,29 @@ func TestUnreadableFileDoesNotPreventAStart(t *testing.T) {
 	}
 }
 
-// A file with a corrupt inode can be neither opened nor replaced.
-func TestCorruptInodeOfASlotFileDoesNotPreventAStart(t *testing.T) {
-	h, files := newHistory(testHeight), vfs.NewMem()
-	h.writeDirectory(t, makeOptions(files, OpenMemoryIndex))
-	store, _, err := Open(makeOptions(errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if strings.HasPrefix(operation.Path, testDirectory+"/tree/"+formatFileNumber(0)) {
-			return syscall.EBADMSG
-		}
-		return nil
-	})), OpenMemoryIndex))
-	if err == nil {
-		require.NoError(t, store.Close())
+func TestCorruptInodeDoesNotPreventAStart(t *testing.T) {
+	h, source := newHistory(testHeight), vfs.NewMem()
+	h.writeDirectory(t, makeOptions(source, OpenPebbleIndex))
+	for _, path := range listFiles(t, source, testDirectory) {
+		name := strings.TrimPrefix(path, testDirectory+"/")
+		t.Run(name, func(t *testing.T) {
+			files := filefault.New()
+			options := makeOptions(files, OpenPebbleIndex)
+			options.Directory = t.TempDir()
+			require.Value(vfs.Clone(source, vfs.Default, testDirectory, options.Directory))
+			require.NoError(t, files.CorruptInode(filepath.Join(options.Directory, name)))
+			store, _, err := Open(options)
+			if err != nil && name != lockFileName { // A failed write releases its name for the next attempt.
+				store, _, err = Open(options)
+			}
+			if name == lockFileName { // The data directory itself cannot be renamed.
+				knownbug.ExpectFailure(t, "V5-7", err, "lock the directory")
+			}
+			require.NoError(t, err)
+			require.NoError(t, store.Close())
+			checkRepair(t, h, options)
+		})
 	}
-	knownbug.ExpectFailure(t, "V5-7", err, "write table tree")
 }
 
 func TestStartSkipsOnlyTheUnreadablePageOfASegment(t *testing.T) {

@@ -158,6 +158,9 @@ func (t *slotTable) replaceUnreadableFile(number uint64) error {
 		return err
 	}
 	defer t.files.closeFile(fileID{t.directory.path, number})
+	if err := t.directory.releaseName(name); err != nil {
+		return err
+	}
 	if err := t.directory.replaceFile(name, data); err != nil {
 		return err
 	}
