@@ -81,3 +81,13 @@ func TestIdentityNamesTheLatestVersionThatOpenedIt(t *testing.T) {
 	_, _, err = Open(makeOptions(root.fs, OpenPebbleIndex))
 	require.ErrorContains(t, err, "has version 6")
 }
+
+func TestManifestHasTheGoldenSegmentTails(t *testing.T) {
+	const expected = `[{"address":1430,"length":92},{"address":4294968774,"length":22},{"address":8589936030,"length":84},{"address":12884903370,"length":126},{"address":17179869396,"length":84}]}`
+	fs := vfs.NewMem()
+	newHistory(testHeight).writeDirectory(t, makeOptions(fs, OpenMemoryIndex))
+	encoded := require.Value(directory{fs, testDirectory}.getChild(snapshotDirectoryName).readChecksummed(formatManifestName(3)))
+	if _, tails, _ := strings.Cut(string(encoded), `"segment_tails":`); tails != expected {
+		t.Errorf("the manifest ends with %s instead of %s", tails, expected)
+	}
+}
