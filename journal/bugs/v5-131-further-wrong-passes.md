@@ -20,7 +20,7 @@ Only a refusal withdraws, a refusal needs votes, and any proposer could use up t
 
 ## Fix
 
-From version 5, a proposal with attested evidence beyond the limit takes votes if its change has a dissent and a footprint that is neither closed nor expired. They can refuse it. Every other result escalates as `ATTEMPT_LIMIT`, so the change gets no further chance to commit.
+From version 5, a proposal with newer attested evidence beyond the limit takes votes if its change has a dissent and a footprint that is neither closed nor expired. They can refuse it. Every other result escalates as `ATTEMPT_LIMIT`, so the change gets no further chance to commit.
 
 This departs from the earlier promise that such a proposal takes no votes. The checker of fault runs now allows votes on a change with an earlier authorization, unless they commit it.
 
@@ -36,4 +36,5 @@ Judges can be called beyond the limit for one execution window. The first such p
 
 - Taking the newer items of an unjudged proposal as objections needs no votes, but then favorable evidence would withdraw a commit.
 - The first version also took votes without an attestation. An existing test of the limit failed, and such a refusal could withdraw nothing anyway.
+- The second took votes on any attested evidence. It was landed without the simulator's tests of the limit, and one of them then counted 5 judge calls instead of 2 for copies of a committed proposal. Now an objection to one of the items must be able to withdraw the authorization.
 - An index of footprints by change would cost memory and time for each of 7.2 million commits per hour.

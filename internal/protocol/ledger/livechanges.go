@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"sort"
 
@@ -10,16 +11,15 @@ import (
 )
 
 // Only a refusal can withdraw an authorization, and any proposer can use up the attempts of its change. So while a change has an
-// authorization that can pass the gate, a proposal beyond the limit still takes votes. They can refuse it, but never commit it.
+// authorization that can pass the gate, a proposal with newer evidence takes votes beyond the limit. They can refuse it, but never commit it.
 
 // maxSearchStarts bounds the memory of conflictState.searchStarts.
 const maxSearchStarts = 1 << 14
 
 // limitAttempt applies the attempt limit to a new proposal that has reached it.
 func (l *Ledger) limitAttempt(p *proposal, attempt *pb.Attempt) {
-	// Without an attestation, a refusal withdraws nothing. Without a dissent, the limit ends with the pending proposals.
-	mayObject := len(attempt.GetEvidenceSummary()) > 0 && l.cooldown.getCount(p.changeID) > 0
-	if l.getRules().RefusesBeyondAttemptLimit && mayObject && l.hasLiveAuthorization(conflictKey(p.changeID[:])) {
+	hasDissent := l.cooldown.getCount(p.changeID) > 0 // Otherwise the limit ends with the pending proposals.
+	if l.getRules().RefusesBeyondAttemptLimit && hasDissent && l.mayWithdraw(conflictKey(p.changeID[:]), attempt.GetEvidenceSummary()) {
 		p.isBeyondAttemptLimit = true
 	} else {
 		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT
@@ -34,34 +34,57 @@ func (p *proposal) applyAttemptLimit(result policy.Result) policy.Result {
 	return result
 }
 
-// hasLiveAuthorization reports whether the change has a footprint that is neither closed nor past its execution window.
+// mayWithdraw reports whether an objection to an item of summary would withdraw a live authorization of the change:
+// one whose footprint is neither closed nor past its execution window. No validator has checked summary yet.
 // An index of all footprints would cost every commit, so it searches them. Repeated calls skip the chunks that had none.
-func (l *Ledger) hasLiveAuthorization(changeKey conflictKey) bool {
+func (l *Ledger) mayWithdraw(changeKey conflictKey, summary []byte) bool {
+	timesMs := map[conflictKey]int64{}
+	for item := range listItemSummaries(summary, maxKeyValue) {
+		for _, key := range []conflictKey{getRefusalKey(changeKey, anySource), getRefusalKey(changeKey, item.sourceChecksum)} {
+			if item.isBound {
+				timesMs[key] = max(timesMs[key], item.issuedAtMs)
+			}
+		}
+	}
+	findRefusal := func(key conflictKey, firstIndex uint64) objection {
+		return objection{key: key, timeMs: timesMs[key], entryIndex: firstIndex}
+	}
 	c := &l.conflicts
 	if c.searchStarts == nil || len(c.searchStarts) >= maxSearchStarts {
 		c.searchStarts = map[conflictKey]uint64{}
 	}
-	startIndex := c.searchStarts[changeKey]
+	startIndex, hasLiveFootprint := c.searchStarts[changeKey], false
 	end := sort.Search(len(c.footprints), func(number int) bool { return c.footprints[number].firstIndex > startIndex })
 	for _, chunk := range c.footprints[max(end-1, 0):] {
-		if c.searchStarts[changeKey] = chunk.firstIndex; l.getMonotonicTimeMs() <= chunk.records.retainedUntilMs && chunk.hasChange(changeKey) {
-			return true
+		if !hasLiveFootprint {
+			c.searchStarts[changeKey] = chunk.firstIndex
+		}
+		if l.getMonotonicTimeMs() > chunk.records.retainedUntilMs {
+			continue
+		}
+		for f := range chunk.iterateFootprintsOf(changeKey) {
+			hasLiveFootprint = true
+			if _, isWithdrawn := f.findWithdrawal(findRefusal, l.getRules()); isWithdrawn {
+				return true
+			}
 		}
 	}
 	return false
 }
 
-// hasChange ignores closed footprints.
-func (c *footprintChunk) hasChange(changeKey conflictKey) bool {
-	for byteOffset := 0; ; byteOffset++ {
-		distance := bytes.Index(c.records.data[byteOffset:], changeKey[:])
-		if distance < 0 {
-			return false
-		}
-		byteOffset += distance
-		end, _ := slices.BinarySearch(c.getByteOffsets(), uint32(byteOffset+1))
-		if f := c.getFootprint(end - 1); f.changeKey == changeKey && f.state != stateClosed {
-			return true
+// iterateFootprintsOf omits closed footprints.
+func (c *footprintChunk) iterateFootprintsOf(changeKey conflictKey) iter.Seq[storedFootprint] {
+	return func(yield func(storedFootprint) bool) {
+		for byteOffset := 0; ; byteOffset++ {
+			distance := bytes.Index(c.records.data[byteOffset:], changeKey[:])
+			if distance < 0 {
+				return
+			}
+			byteOffset += distance
+			end, _ := slices.BinarySearch(c.getByteOffsets(), uint32(byteOffset+1))
+			if f := c.getFootprint(end - 1); f.changeKey == changeKey && f.state != stateClosed && !yield(f) {
+				return
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"testing"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -57,4 +58,19 @@ func TestProposalBeyondTheLimitTakesVotesOnlyBesideALiveAuthorization(t *testing
 	h.useUpAttempts("users")
 	h.runFor(oracleWindowMs + 1000)
 	h.requireVotes("users", false)
+}
+
+func TestProposalBeyondTheLimitTakesNoVotesWithoutNewerEvidence(t *testing.T) {
+	h := newWindowHarness(t, signing.ProtocolVersion, 1)
+	approval := h.attestItem("orders")
+	h.commitWithEvidence("orders", approval)
+	h.useUpAttempts("orders")
+	requireEqual(t, "NeedsVotes", h.requirePending(h.admitWithEvidence("orders", approval, h.attestItem("other", "vault"))).NeedsVotes(), false)
+	h.requireDecision(h.executeBlock(0), escalated, attemptLimitReason)
+	for length := range 4 {
+		for _, value := range []byte{0x0a, 0x02, 0xff} {
+			summary := append([]byte{0x0a, byte(length)}, bytes.Repeat([]byte{value}, length/2+1)...)
+			requireEqual(t, "mayWithdraw for a malformed summary", h.ledger.mayWithdraw(conflictKey{}, summary), false)
+		}
+	}
 }
