@@ -150,11 +150,12 @@ func (c *guardedCluster) testReclamation(t *testing.T) {
 	c.requireResponse(t, http.StatusOK, http.MethodPatch, path, deletePolicy)
 	for patch, suffix := range map[string]string{
 		`{"spec":{"claimRef":{"uid":"second"}}}`: "", `{"spec":{"claimRef":{"name":"absent"}}}`: "", `{"status":{"phase":"Released"}}`: "/status",
+		`{"spec":{"claimRef":{"name":"other","uid":null}}}`: "", `{"spec":{"claimRef":null}}`: "",
 		`{"metadata":{"annotations":{"pv.kubernetes.io/provisioned-by":"csi.example.com"}}}`: "",
 	} {
 		requireText(t, c.requireResponse(t, http.StatusForbidden, http.MethodPatch, path+suffix, patch), "declog: pending")
 	}
-	for _, patch := range []string{`{"metadata":{"labels":{"team":"a"},"annotations":{"note":"a"}}}`, `{"spec":{"claimRef":null}}`, retainPolicy} {
+	for _, patch := range []string{`{"metadata":{"labels":{"team":"a"},"annotations":{"note":"a"}}}`, retainPolicy, `{"spec":{"claimRef":null}}`} {
 		c.requireResponse(t, http.StatusOK, http.MethodPatch, path, patch)
 	}
 }

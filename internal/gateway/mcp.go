@@ -131,7 +131,7 @@ func executeToolCall(e *exchange, upstream *mcpUpstream, parameters *mcp.CallToo
 	waitCtx, cancel := e.startWait()
 	defer cancel()
 	if mapped != nil { // A server that is down must not use up an approval.
-		if err := upstream.useSession(waitCtx, func(*mcp.ClientSession) error { return nil }); err != nil {
+		if err := upstream.checkServer(waitCtx); err != nil {
 			return response, err
 		}
 	}

@@ -1,10 +1,13 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	stdjson "encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"slices"
@@ -14,6 +17,7 @@ import (
 
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
+	"github.com/tidwall/gjson"
 )
 
 const (
@@ -45,6 +49,8 @@ type mcpUpstream struct {
 	// connection is that of a child. It is nil, running, or has an open session.
 	connection  *task[*mcp.ClientSession]
 	connectedAt time.Time
+	// check is the handshake of checkServer whose result no request has seen, or nil.
+	check *task[struct{}]
 }
 
 func newMCPUpstream(g *Gateway, name string, config ServerConfig) (*mcpUpstream, error) {
@@ -71,10 +77,36 @@ func newMCPUpstream(g *Gateway, name string, config ServerConfig) (*mcpUpstream,
 
 func prepareHTTPTransport(config *Config, server ServerConfig) (func() mcp.Transport, error) {
 	client, err := newUpstreamClient(config, server)
+	if err != nil {
+		return nil, err
+	}
+	transport := client.Transport
+	client.Transport = roundTripperFunc(func(request *http.Request) (*http.Response, error) {
+		response, err := transport.RoundTrip(request)
+		if err == nil && response.StatusCode >= http.StatusMultipleChoices && request.GetBody != nil {
+			discardUnrelatedError(request, response)
+		}
+		return response, err
+	})
 	return func() mcp.Transport {
 		// The SDK would report the failure to resume a stream as the server's answer to its call.
 		return &mcp.StreamableClientTransport{Endpoint: client.origin, HTTPClient: client.Client, DisableStandaloneSSE: true, MaxRetries: -1}
-	}, err
+	}, nil
+}
+
+// discardUnrelatedError empties the body of an HTTP error unless it answers the request's own message. The SDK would take any JSON-RPC error for the tool's.
+func discardUnrelatedError(request *http.Request, response *http.Response) {
+	defer response.Body.Close()
+	answer, _ := io.ReadAll(io.LimitReader(response.Body, maxRequestBytes)) // An incomplete body is no JSON-RPC error.
+	var message []byte
+	if body, err := request.GetBody(); err == nil {
+		message, _ = io.ReadAll(body) // It is in memory.
+	}
+	isSessionLost := response.StatusCode == http.StatusNotFound && request.Header.Get("Mcp-Session-Id") != ""
+	if isSessionLost || gjson.GetBytes(answer, "id").Raw != gjson.GetBytes(message, "id").Raw {
+		answer = nil
+	}
+	response.Body = io.NopCloser(bytes.NewReader(answer))
 }
 
 func prepareCommandTransport(config *Config, server ServerConfig) (func() mcp.Transport, error) {
@@ -117,6 +149,28 @@ func (u *mcpUpstream) useSession(ctx context.Context, use func(*mcp.ClientSessio
 		defer u.pipeline.background.Go(func() { _ = session.Close() }) // The server expires a session whose end it has missed.
 	}
 	return use(session)
+}
+
+// checkServer returns an error unless a session can be opened. The handshake outlasts ctx, so that a retry finds its result.
+func (u *mcpUpstream) checkServer(ctx context.Context) error {
+	u.mutex.Lock()
+	if u.check == nil {
+		u.check = startTask(u.pipeline.lifetime, &u.pipeline.background, mcpStartTimeout, func(ctx context.Context) (struct{}, error) {
+			return struct{}{}, u.useSession(ctx, func(*mcp.ClientSession) error { return nil })
+		})
+	}
+	check := u.check
+	u.mutex.Unlock()
+	_, err := check.waitForValue(ctx)
+	if ctx.Err() != nil {
+		return fmt.Errorf("connect to MCP server %q: %w", u.name, ctx.Err())
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.check == check {
+		u.check = nil
+	}
+	return err
 }
 
 func (u *mcpUpstream) getChildSession(ctx context.Context) (*mcp.ClientSession, error) {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
+	"github.com/tidwall/gjson"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
@@ -97,6 +99,60 @@ func TestRemoteCallIsWrittenOnceAndFailsAlone(t *testing.T) {
 	}
 	close(released)
 	require.NoError(t, <-slowResult)
+}
+
+// startScriptedServer calls onMessage before each answer. If that returns true, it has answered the message.
+func startScriptedServer(t *testing.T, onMessage func(response http.ResponseWriter, method, id string) bool) *mcpUpstream {
+	remote := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		response.Header().Set("Content-Type", "application/json")
+		method, id := gjson.GetBytes(body, "method").Str, gjson.GetBytes(body, "id").Raw
+		if !onMessage(response, method, id) && id != "" {
+			if method == "initialize" {
+				response.Header().Set("Mcp-Session-Id", "1")
+			}
+			fmt.Fprintf(response, `{"jsonrpc":"2.0","id":%s,"result":{"protocolVersion":"2025-11-25","capabilities":{}}}`, id)
+		}
+	}))
+	t.Cleanup(remote.Close)
+	return startUpstream(t, time.Minute, ServerConfig{URL: remote.URL})
+}
+
+func TestHTTPErrorIsAResultOnlyIfItAnswersTheCall(t *testing.T) {
+	for _, test := range []struct {
+		status   int
+		otherID  string
+		isResult bool
+	}{{404, `"server-error"`, false}, {404, "", false}, {400, `"server-error"`, false}, {400, "", true}} {
+		upstream := startScriptedServer(t, func(response http.ResponseWriter, method, id string) bool {
+			if method == "tools/call" {
+				response.WriteHeader(test.status)
+				fmt.Fprintf(response, `{"jsonrpc":"2.0","id":%s,"error":{"code":-32600,"message":"invalid"}}`, cmp.Or(test.otherID, id))
+			}
+			return method == "tools/call"
+		})
+		response, err := upstream.callTool(t.Context(), "run", require.Value(parseArguments(nil)))
+		if (response.protocolError != nil) != test.isResult || errors.Is(err, errNotSent) {
+			t.Errorf("%+v gives the response %+v and the error %v", test, response, err)
+		}
+	}
+}
+
+func TestHandshakeOutlastsTheWaitOfItsRequest(t *testing.T) {
+	var handshakeCount atomic.Int64
+	ctx, endWait := context.WithCancel(t.Context())
+	upstream := startScriptedServer(t, func(_ http.ResponseWriter, method, _ string) bool {
+		if method == "initialize" {
+			handshakeCount.Add(1)
+			endWait()
+		}
+		return false
+	})
+	require.ErrorIs(t, upstream.checkServer(ctx), context.Canceled)
+	for expectedCount := range int64(2) {
+		require.NoError(t, upstream.checkServer(t.Context()))
+		requireEqual(t, handshakeCount.Load(), expectedCount+1)
+	}
 }
 
 // childScript answers each call according to its text. It answers a call with the text "held" after the next one.

@@ -36,18 +36,18 @@ func newPathTranslator(baseURL *url.URL, gatewayPath string) *pathTranslator {
 	return &pathTranslator{baseURL: baseURL, gatewayPath: gatewayPath, tokens: tokens}
 }
 
-// translateReference returns the gateway's path for a URL below the server's. A relative reference needs no translation.
+// translateReference returns the gateway's path for a URL below the server's. It masks the tokens in all other text.
 func (t *pathTranslator) translateReference(reference string) string {
 	basePath := strings.TrimSuffix(t.baseURL.EscapedPath(), "/")
 	target, err := url.Parse(reference)
 	if err != nil || basePath == "" || target.Host != "" && target.Hostname() != t.baseURL.Hostname() {
-		return reference
+		return t.maskTokens(reference)
 	}
 	suffix, isBelow := strings.CutPrefix(target.EscapedPath(), basePath)
 	if !isBelow || suffix != "" && suffix[0] != '/' {
-		return reference
+		return t.maskTokens(reference)
 	}
-	return t.gatewayPath + suffix + (&url.URL{RawQuery: target.RawQuery, Fragment: target.Fragment}).String()
+	return t.gatewayPath + t.maskTokens(suffix+(&url.URL{RawQuery: target.RawQuery, Fragment: target.Fragment}).String())
 }
 
 func (t *pathTranslator) maskTokens(text string) string {
@@ -66,8 +66,10 @@ func (t *pathTranslator) copyHeaders(destination, upstream http.Header) {
 				value = t.translateReference(value)
 			case "Link":
 				value = linkTargetPattern.ReplaceAllStringFunc(value, func(target string) string { return "<" + t.translateReference(target[1:len(target)-1]) + ">" })
+			default:
+				value = t.maskTokens(value)
 			}
-			destination.Add(name, t.maskTokens(value))
+			destination.Add(name, value)
 		}
 	}
 }

@@ -116,3 +116,9 @@ func TestResponseOmitsThePathOfTheServerURL(t *testing.T) {
 		requireEqual(t, received.body, "/hooks/REDACTED/files/a")
 	}
 }
+
+func TestLocationKeepsTheGatewaysOwnPath(t *testing.T) {
+	paths, header := newPathTranslator(require.Value(parseServerURL("https://a.example/projects/billing-2027")), "/http/billing-2027"), http.Header{}
+	paths.copyHeaders(header, http.Header{"Location": {"/projects/billing-2027/jobs/1"}})
+	requireEqual(t, header.Get("Location"), "/http/billing-2027/jobs/1")
+}

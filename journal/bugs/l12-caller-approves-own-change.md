@@ -6,11 +6,13 @@
 
 **Cause.** Validators see the requester only in an optional member of the record. The attestor knows it, but compared it only for standing approvals, and only with the exact names that the owner had chosen to list.
 
-**Fix.** The attestor fails a query if an approving record's `approver` or `approver_identities` names the client or the caller. It compares the last segments of the names, so `user/ann` matches `oidc:ann`.
+**Fix.** The attestor fails a query if an approving record's `approver` or `approver_identities` names the client or the caller. It compares the names with and without their first segments, so `user/ann` matches `oidc:ann`.
 A standing approval needs `approver_identities` or `callers`, because no rule can relate `user/ann` to `github:1017`.
 
 **Test.** `TestNobodyApprovesTheirOwnChange`, which fails without the fix.
 
-**Cost.** Existing standing approvals need one more key. Two parties whose names end in the same segment cannot approve for each other.
+**Cost.** Existing standing approvals need one more key. Two parties whose names differ only in the first segment cannot approve for each other.
 
 **Not chosen.** Dropping the self-approval from the answer would let a standing approval apply in its place. Requiring `approver_identities` alone would not suffice: a list with only a group lets `ann` pass under `user/ann`.
+
+**A regression of the first version,** found by a model that tested the fix. It compared only last segments, so all GitHub pipelines of the branch `main` were one party.

@@ -20,11 +20,7 @@ The voter repeats no final error. `HandleProbeFailure` and its state are deleted
 
 **Cost.** A failed call keeps its slot for 5 s of probes. An agent that crashes and is back before the probe abstains on its running cases, and so does one whose provider fails or changes its model for only some requests.
 
-**Two regressions of the first version,** found by a model that tested the fix. Release 0.4 committed in both cases.
-- One passed probe made an error final. A provider that failed half of its requests for 3 s before an outage then escalated valid proposals. Probes must now pass for 5 s. An onset that is longer and fails no probe still looks like errors on cases.
-- The third failure was final, so three outages of 1 s escalated a proposal, although the manual allows a repetition after each of three. The fourth is now final.
-
-`TestProviderFailureIsRepeatedWithinItsLimits` has both, and fails on the first version.
+**Regressions of the first version:** [V5-163](v5-163-gradual-outage-escalates.md) and [V5-164](v5-164-three-brief-outages-escalate.md).
 
 **Wrong guesses.**
 - Counting three deliveries in the voter would use up all three in one outage, because a retry after 100 ms precedes the third failed probe. Hence the wait for a passed probe.

@@ -17,3 +17,5 @@ The control plane may bind and release volumes without a decision, so ordinary b
 - Mapping the update to a deletion would check holds and snapshots, but an owner would then approve a change that is not the request.
 - A forged `claimRef` and the binder's differ only by their user, so a controller that runs under another name must be added to the condition.
 - A new PersistentVolume can name the storage of a held one. The gateway cannot see such aliases, so the manual says to let only provisioners create volumes.
+
+**A hole in the first version,** found by a model that tested the fix. It sent a new `claimRef` only if that had a `uid`, on the guess that one without is a harmless reservation. The controller added the `uid` of a terminating claim, and the data was destroyed. Every change of `claimRef` is now sent.

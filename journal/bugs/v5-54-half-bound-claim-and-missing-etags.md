@@ -13,3 +13,7 @@
 **Cost.** The attestor needs `list` on `persistentvolumes`, and lists them for each query on a pending claim.
 
 **What remains.** The controller can bind a volume between the attestation and the deletion. The log does not see that write, just as it does not see a label that is added then.
+
+**A further instance,** found by a model that tested the fix. A finalizer extends that interval at will: the controller bound a held volume to a terminating claim, and the finalizer's removal destroyed the data.
+A pending claim with any finalizer but `kubernetes.io/pvc-protection` is now not attested as `unbound` (`TestPendingClaimIsUnboundOnlyIfNoFinalizerDelaysItsDeletion`).
+A scheduled pod or a foreground deletion can probably keep such a claim too; that was not tried. Deciding each finalizer's removal would stop the later steps of approved deletions.

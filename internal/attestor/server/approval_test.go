@@ -53,6 +53,8 @@ func TestNobodyApprovesTheirOwnChange(t *testing.T) {
 	}
 	writeApproval("approved", `"approver":"user/evelyn"`)
 	s.requireUnmet(grant, "oidc:eve")
+	writeApproval("approved", `"approver":"u17","approver_identities":["github:repo:eve/tools:ref:main"]`)
+	s.requireUnmet(grant, "github:repo:example/payments:ref:main")
 	writeApproval("denied", `"approver":"oidc:eve"`)
 	s.requireUnmet(grant, "oidc:eve", "owner_approval")
 

@@ -189,3 +189,10 @@ func TestSnapshotWithAnyOwnerCountsOnlyIfItIsRetained(t *testing.T) {
 		answers.replaceResponse(namespacePath, 404, formatNotFound(typeNamespace, "team")).assertRecord(t, "volume-backup", claimResource, expected)
 	}
 }
+
+func TestPendingClaimIsUnboundOnlyIfNoFinalizerDelaysItsDeletion(t *testing.T) {
+	for finalizer, expected := range map[string]string{"kubernetes.io/pvc-protection": `"unbound"`, "example.com/keep": `"unbound_with_finalizer"`} {
+		answers := volumeAnswers.replaceResponse(claimPath, 200, formatObject("data", `"finalizers":["`+finalizer+`"],`, `"spec":{}`))
+		answers.replaceResponse("/api/v1/persistentvolumes", 200, formatList("")).assertRecord(t, "volume-backup", claimResource, expected)
+	}
+}

@@ -94,6 +94,10 @@ func (s *kubernetesSource) readVolumeBackup(ctx context.Context, query Query, ch
 	backup := record{"resource": query.Change.GetResource(), "uid": b.changedUID, "status": "missing", "path": s.formatPath(changed)}
 	if b.volumeName.name == "" {
 		backup["status"] = "unbound"
+		// The controller also binds a terminating claim, whose end then releases that volume without a decision.
+		if slices.ContainsFunc(b.claim.Get("metadata.finalizers").Array(), func(name gjson.Result) bool { return name.Str != "kubernetes.io/pvc-protection" }) {
+			backup["status"] = "unbound_with_finalizer"
+		}
 	}
 	handle := b.volume.Get("spec.csi.volumeHandle").Str
 	if handle == "" || isInvalidSegment(b.claimName.namespace) {

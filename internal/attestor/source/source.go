@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"path"
 	"path/filepath"
 	"reflect"
 	"regexp"
@@ -38,10 +37,14 @@ func (q Query) IsRequester(name string) bool {
 	return mayBeSameParty(name, q.Client) || mayBeSameParty(name, q.Caller)
 }
 
-// mayBeSameParty compares only the last segments, because each system has its own prefix for a party, as in user/ann, oidc:ann and ann.
+// mayBeSameParty compares names with and without their first segments, because each system has its own prefix for a party, as in user/ann, oidc:ann and ann.
 func mayBeSameParty(left, right string) bool {
-	left, right = justification.NormalizeName(left), justification.NormalizeName(right)
-	return left != "" && path.Base(left) == path.Base(right)
+	listSpellings := func(name string) []string {
+		name = justification.NormalizeName(name)
+		_, suffix, _ := strings.Cut(name, "/")
+		return []string{name, suffix}
+	}
+	return slices.ContainsFunc(listSpellings(left), func(name string) bool { return name != "" && slices.Contains(listSpellings(right), name) })
 }
 
 // Answer is a source's statement about a change.

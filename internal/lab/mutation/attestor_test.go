@@ -14,7 +14,10 @@ func init() {
 		buildClaimMutant("a standing approval attests no content", "standing.go", "== nil ||", "== nil || false &&",
 			"TestRewordedChangesUnderAStandingApprovalShareALimit", "decision is OUTCOME_COMMITTED"),
 		mutant{
-			"a standing approval excludes its approver", []patch{{"internal/attestor/source/standing.go", " || s.isApprover(query.Caller)", ""}},
+			"a standing approval excludes its approver", []patch{
+				{"internal/attestor/source/standing.go", " || s.isApprover(query.Caller)", ""},
+				{"internal/attestor/source/source.go", " || mayBeSameParty(name, q.Caller)", ""},
+			},
 			server, "TestStandingApprovalCoversOnlyItsScope", "is approved",
 		},
 		mutant{

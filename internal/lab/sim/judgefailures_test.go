@@ -28,6 +28,21 @@ type judgeFailure struct {
 	probeDelay, liveDelay time.Duration
 }
 
+// confirmationProbeCount probes, 100 ms apart, cover less time than those of judge/remote.
+const confirmationProbeCount = 8
+
+// attributeError decides as judge/remote does, only from the probes that follow a failed call.
+func (f *judgeFailure) attributeError(p *process, probeCount int, judgment judge.Judgment, done func(judge.Judgment, error)) {
+	switch {
+	case !f.sparesProbe && (f.reason != 0 || f.err != nil):
+		p.RunAfter(f.probeDelay, func() { done(judge.Judgment{}, errModelDown) })
+	case probeCount == 1:
+		done(judgment, nil)
+	default:
+		p.RunAfter(100*time.Millisecond, func() { f.attributeError(p, probeCount-1, judgment, done) })
+	}
+}
+
 func runJudgeFailureScenario(t *testing.T, script func(s *lineageScenario, failure *judgeFailure, submit func() *request)) {
 	runWithoutHeal(t, func(base *simulation) {
 		s, failure := &lineageScenario{simulation: base}, &judgeFailure{}
@@ -42,9 +57,6 @@ func runJudgeFailureScenario(t *testing.T, script func(s *lineageScenario, failu
 					failure.liveCallCount++
 				}
 				judgment, err := judge.Judgment{Vote: judge.NewAbstention(failure.reason)}, failure.err
-				if !isProbe && !failure.sparesProbe && err == nil && failure.reason != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH {
-					judgment, err = judge.Judgment{}, errModelDown // judge/remote reports a failure that the probe shows too as an error.
-				}
 				delay := time.Millisecond
 				if failure.reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT && !failure.timesOutEarly {
 					delay = time.Duration(s.log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond
@@ -54,7 +66,11 @@ func runJudgeFailureScenario(t *testing.T, script func(s *lineageScenario, failu
 				} else {
 					delay += failure.liveDelay
 				}
-				p.RunAfter(delay, func() { done(judgment, err) })
+				if isProbe || err != nil || failure.reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH {
+					p.RunAfter(delay, func() { done(judgment, err) })
+				} else {
+					p.RunAfter(delay, func() { failure.attributeError(p, confirmationProbeCount, judgment, done) })
+				}
 			}
 		}
 		s.startClusterWithConfig(committee{validatorCount: 16, byzantineCount: 1, lineageCount: 4, hasShippedPolicies: true}, func(p *process, config *replica.Config) {
@@ -125,9 +141,9 @@ func TestRestartRepeatsAFailedCallOnlyAfterAFailedProbe(t *testing.T) {
 				runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
 					failure.reason, failure.sparesProbe, failure.timesOutEarly = reason, true, true
 					var requests []*request
-					for range 15 { // With isProbeFailing, the first five calls precede the provider's failure.
+					for range 15 { // With isProbeFailing, these calls precede, cause and follow the first failed probe.
 						pending := submit()
-						pending.mayEscalate, requests = !isProbeFailing || len(requests) < 5, append(requests, pending)
+						pending.mayEscalate, requests = !isProbeFailing, append(requests, pending)
 						if s.runFor(100 * time.Millisecond); isProbeFailing && len(requests) == 5 {
 							*failure = judgeFailure{reason: pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE}
 						}
@@ -137,9 +153,9 @@ func TestRestartRepeatsAFailedCallOnlyAfterAFailedProbe(t *testing.T) {
 					*failure = judgeFailure{}
 					applyFault(s.lineage, (*node).start, nil)
 					for _, pending := range requests {
-						if !pending.mayEscalate {
+						if isProbeFailing {
 							s.checkCommit(pending, 10*time.Second, "")
-						} else if outcome := pending.waitForOutcome(40 * time.Second); outcome != pb.Outcome_OUTCOME_ESCALATED || !isProbeFailing && countJudgeCalls(s.lineage) != 0 {
+						} else if outcome := pending.waitForOutcome(40 * time.Second); outcome != pb.Outcome_OUTCOME_ESCALATED || countJudgeCalls(s.lineage) != 0 {
 							s.failf("the outcome is %v after %d repeated calls, expected an escalation without any", outcome, countJudgeCalls(s.lineage))
 						}
 					}
