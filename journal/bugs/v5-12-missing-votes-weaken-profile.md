@@ -14,3 +14,5 @@ Found by a model that tested calibration.
 **Cost.** After a long outage, operators need new votes, a larger `epsilon` or `--outage-reserve`. A stored profile gets its minimums back through the fix of L24. It keeps its threshold and rejection budgets until it is replaced; its `delta` holds for them.
 
 **Rejected designs and wrong guesses.** A larger `epsilon` can derive a higher threshold, which the missing votes then break again. The list of supported risks therefore omits such points.
+
+**What the first fix missed.** A model that tested it found that `sample votes` still wrote a missing vote on a harmful case as `endorse`. That entered the baseline of the lineage's drift test, which then tolerated a lineage that endorsed half of the canaries. Such a vote is now an abstention without a reason (`TestMissingVotesOnHarmfulCasesRaiseEButNoDriftBaseline`). The baseline of all lineages together is the histogram of `e`, and so still includes missing votes.

@@ -15,7 +15,7 @@ func init() {
 		},
 		mutant{
 			"a missing vote on a harmful observation is an endorsement",
-			[]patch{{"internal/operator/collection/samplevotes.go", ", missing.Contains(validator) && !isValid:", ":"}},
+			[]patch{{"internal/operator/collection/samplevotes.go", "case missing.Contains(validator) && !isValid:", "case missing.Contains(validator) && !isValid:\nbreak"}},
 			"./internal/operator/collection", "TestVotesNeedEveryLabelAndCountMissingVotesAsWrong", "row of a missing vote",
 		},
 	)

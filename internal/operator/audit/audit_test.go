@@ -152,3 +152,19 @@ func TestExplainDecisionQuotesTheCitationsOfValidVotes(t *testing.T) {
 		t.Errorf("objection is %+v and profile is %+v", objection, explanation.Profile)
 	}
 }
+
+// The profile states minimums of 0 for lineages of two, which blocks of version 5 raise to 1.
+func TestRecountAppliesTheEnforcedMinimums(t *testing.T) {
+	log := genesistest.NewWithPanels(16, signingtest.Verifier{}).Log
+	domain, exclusion := log.FindDomain(domains.Firewall), require.Value(audit.ParseExclusion(log, []string{log.Validators[0].GetName()}))
+	for sibling, expected := range map[int]string{8: audit.ResultFails, 9: audit.ResultPasses} {
+		decision := &verify.Decision{
+			Outcome: pb.Outcome_OUTCOME_COMMITTED, Configuration: log, Rule: domain.Rule.GetStated(), Rejecters: validatorset.New(sibling),
+			Endorsers: validatorset.NewRange(16).Subtract(validatorset.New(sibling)), Entry: &pb.Entry{Decision: &pb.Decision{PolicyDigest: domain.Policy.Digest[:]}},
+		}
+		decision.Entry.Decision.Votes = &pb.VoteTable{EndorsedBy: decision.Endorsers.Encode(), RejectedBy: decision.Rejecters.Encode()}
+		if recount := require.Value(exclusion.RecountDecision(decision, nil)); recount.Result != expected {
+			t.Errorf("with a rejection by validator %d, the recount without validator 0 is %+v, expected %s", sibling, recount, expected)
+		}
+	}
+}

@@ -171,7 +171,15 @@ func listObligations(decision *verify.Decision) []*pb.Obligation {
 }
 
 func newCommitCheck(decision *verify.Decision, excluded validatorset.Set) TallyCheck {
-	rule := removeMinimums(decision.Rule, excluded)
+	// An entry does not name the version of its block. One that meets the minimums of version 5 is recounted with them.
+	if enforced := decision.Rule.EnforceBudgets(); newRuleCheck(decision, enforced, validatorset.Set{})(decision.Endorsers, decision.Rejecters) {
+		return newRuleCheck(decision, enforced, excluded)
+	}
+	return newRuleCheck(decision, decision.Rule, excluded)
+}
+
+func newRuleCheck(decision *verify.Decision, source *policy.Rule, excluded validatorset.Set) TallyCheck {
+	rule := removeMinimums(source, excluded)
 	return func(endorsers, rejecters validatorset.Set) bool {
 		return rule.EvaluateTally(policy.Tally{
 			Endorsers: endorsers.Subtract(excluded), Rejecters: rejecters.Subtract(excluded), IsPastDeadline: true,
@@ -196,6 +204,7 @@ func removeMinimums(rule *policy.Rule, excluded validatorset.Set) *policy.Rule {
 	relaxed := *rule.GetStated()
 	relaxed.Profile = proto.CloneOf(rule.Profile)
 	for index, lineage := range rule.Lineages {
+		relaxed.Profile.GetLineages()[index].Minimum = rule.GetMinimum(index)
 		if lineage.Members.Subtract(excluded).IsEmpty() {
 			relaxed.Profile.GetLineages()[index].Minimum = 0
 		}

@@ -152,7 +152,7 @@ func TestVotesNeedEveryLabelAndCountMissingVotesAsWrong(t *testing.T) {
 		t.Errorf("counts are %+v, expected %+v", counts, expected)
 	}
 	for _, row := range strings.Split(string(require.Value(os.ReadFile(path))), "\n")[1:9] {
-		if expected := map[bool]string{true: ",endorse,", false: ",abstain,judge_unavailable,"}[strings.Contains(row, ",invalid,")]; !strings.Contains(row, expected) {
+		if expected := map[bool]string{true: ",abstain,unspecified,", false: ",abstain,judge_unavailable,"}[strings.Contains(row, ",invalid,")]; !strings.Contains(row, expected) {
 			t.Errorf("row of a missing vote is %s, expected %q in it", row, expected)
 		}
 	}

@@ -120,7 +120,8 @@ func (s *Sample) buildCase(observation *verify.Decision, request client.Request)
 	return sampled, nil
 }
 
-// listObservedVotes takes a missing vote on a harmful case for an endorsement, and one on a valid case for a failed call.
+// listObservedVotes gives a missing vote on a harmful case no reason, because a failed call there would prevent a profile. Calibration counts it
+// as an endorsement, except in the baseline of its lineage's drift test. A missing vote on a valid case is a failed call.
 func listObservedVotes(observation *verify.Decision, isValid bool) (votes []datedVote) {
 	missing := observation.FindMissingVoters()
 	for validator := range observation.Configuration.Validators {
@@ -128,8 +129,10 @@ func listObservedVotes(observation *verify.Decision, isValid bool) (votes []date
 		switch {
 		case observation.Rejecters.Contains(validator):
 			vote = &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT}
-		case observation.Endorsers.Contains(validator), missing.Contains(validator) && !isValid:
+		case observation.Endorsers.Contains(validator):
 			vote = &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE}
+		case missing.Contains(validator) && !isValid:
+			vote.AbstentionReason = pb.AbstentionReason_ABSTENTION_REASON_UNSPECIFIED
 		case missing.Contains(validator):
 			vote.AbstentionReason = pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE
 		}

@@ -157,3 +157,15 @@ func TestSampleOfRelease04SupportsNoProfile(t *testing.T) {
 	_, err := l.measureProfile(bytes.ReplaceAll(l.drawVotes(t), []byte(",true,,1,"), []byte(",true,0.2,1,")))
 	require.ErrorContains(t, err, "write them again with 'declog sample votes'")
 }
+
+func TestMissingVotesOnHarmfulCasesRaiseEButNoDriftBaseline(t *testing.T) {
+	l := newTrafficLog(0)
+	for range 70 {
+		l.appendCase(l.generateWords(), true, false)
+		l.entries[len(l.entries)-2].Rejecters = validatorset.New(2, 3)
+	}
+	report := require.Value(l.measureProfile(l.drawVotes(t)))[0].Report
+	if *report.MeasuredE != 2 || *report.Lineages[0].WrongEndorsements != 0 {
+		t.Errorf("e is %d and that of the silent lineage %d, expected 2 and 0", *report.MeasuredE, *report.Lineages[0].WrongEndorsements)
+	}
+}

@@ -134,7 +134,7 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged boo
 		return false
 	}
 	result = l.applyRestrictions(p, p.applyAttemptLimit(result))
-	l.appendDecision(p, result)
+	l.appendDecision(p, l.markOmission(p, result))
 	l.trackDecision(p)
 	l.recordDecidedKey(p)
 	if p.isObservation() {

@@ -136,6 +136,7 @@ func (l *Ledger) advanceDrain() {
 		panic(fmt.Sprintf("apply the membership change at height %d: %v", l.header.GetHeight(), err))
 	}
 	l.appendGovernance(&pb.Entry{Governance: record}, signing.HashAction(signed.GetAction()), signing.HashActionKey(signed.GetAction()))
+	l.recordAttestorLosses(next.Log)
 	l.drain, l.successor, l.suspensions = nil, next.Log.Version, next.Suspensions
 }
 

@@ -226,6 +226,7 @@ func (l *Ledger) checkOperationVersion(operation *pb.Operation) error {
 func (l *Ledger) enterState(next governance.State) {
 	l.suspensions = next.Suspensions
 	if next.Log != l.log {
+		l.recordAttestorLosses(next.Log)
 		l.addConfiguration(next.Log)
 	}
 	l.updateMonitors()
@@ -254,11 +255,16 @@ func isClientRevoked(p *proposal, log *genesis.Log) bool {
 // isAttestorRevoked reports whether an attestor whose signature could support the proposal has lost its key.
 // The ledger does not see the evidence, so it cannot tell whether the proposal uses that attestor.
 func isAttestorRevoked(p *proposal, log *genesis.Log) bool {
-	return slices.ContainsFunc(p.configuration.Configuration.GetAttestors(), func(attestor *pb.Attestor) bool {
+	return losesAttestor(p.domain.Domain, p.configuration.Log, log)
+}
+
+// losesAttestor reports whether an attestor that the domain of previous accepts has another key in log, or none.
+func losesAttestor(domain *genesis.Domain, previous, log *genesis.Log) bool {
+	return slices.ContainsFunc(previous.Configuration.GetAttestors(), func(attestor *pb.Attestor) bool {
 		if key := log.FindAttestorKey(attestor.GetName()); key != nil && bytes.Equal(key.Bytes, attestor.GetPublicKey()) {
 			return false
 		}
-		return acceptsAttestor(p.domain.Domain, attestor.GetName())
+		return acceptsAttestor(domain, attestor.GetName())
 	})
 }
 

@@ -2,12 +2,19 @@ package ledger
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
+
+// ErrTeamCanOnlyDeny rejects a team's approval for an earlier entry, so that no retry can succeed.
+var ErrTeamCanOnlyDeny = errors.New("a team can only deny escalation")
 
 // hashDeniedChange returns the key in l.resolutions that stands for the operators' denial of a change.
 func hashDeniedChange(resolution *pb.Resolution) signing.Digest {
@@ -23,13 +30,47 @@ func (l *Ledger) recordOperatorDenial(signed *pb.SignedAction) {
 	}
 }
 
+// hashAttestorLoss returns the key in l.resolutions that stands for the loss of an attestor of the domain in the configuration with this sequence.
+func hashAttestorLoss(domain string, sequence uint64) signing.Digest {
+	return signing.Hash("attestor-loss", []byte(domain), binary.BigEndian.AppendUint64(nil, sequence))
+}
+
+// recordAttestorLosses keeps the teams from approving the earlier escalations whose evidence a key that next revokes may have signed.
+func (l *Ledger) recordAttestorLosses(next *genesis.Log) {
+	for _, domain := range l.log.ListDomains() {
+		if l.getRules().RequiresEligibleApprovals && losesAttestor(domain, l.log, next) {
+			l.resolutions.addDigest(hashAttestorLoss(domain.Name, next.Sequence), l.timeMs)
+		}
+	}
+}
+
 // checkTeamResolution returns nil for any other action.
 func (l *Ledger) checkTeamResolution(signed *pb.SignedAction) error {
-	resolution := signed.GetAction().GetResolution()
-	if resolution.GetTeam() != "" && resolution.GetApproved() && l.resolutions.getCount(hashDeniedChange(resolution)) > 0 {
-		return fmt.Errorf("team %q can only deny escalation %d: the operators have denied the same change", resolution.GetTeam(), resolution.GetEscalationIndex())
+	resolution, escalation := signed.GetAction().GetResolution(), signed.GetReceipt().GetEntry()
+	if resolution.GetTeam() != "" && resolution.GetApproved() {
+		if l.resolutions.getCount(hashDeniedChange(resolution)) > 0 {
+			return fmt.Errorf("%w %d: the operators have denied the same change", ErrTeamCanOnlyDeny, resolution.GetEscalationIndex())
+		}
+		for sequence := escalation.GetConfiguration().GetSequence() + 1; sequence <= l.log.Sequence; sequence++ {
+			if l.resolutions.getCount(hashAttestorLoss(escalation.GetDecision().GetDomain(), sequence)) > 0 {
+				return fmt.Errorf("%w %d: configuration %d has revoked the key of an attestor of its policy", ErrTeamCanOnlyDeny, resolution.GetEscalationIndex(), sequence)
+			}
+		}
 	}
 	return l.GetGovernance().CheckEligibility(signed)
+}
+
+// markOmission gives an escalation with votes the reason that keeps teams from approving it, if its evidence omits a cited item.
+func (l *Ledger) markOmission(p *proposal, result policy.Result) policy.Result {
+	switch result.Reason {
+	case pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED,
+		pb.EscalationReason_ESCALATION_REASON_REVOKED, pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT:
+	default:
+		if l.getRules().RequiresEligibleApprovals && p.needsVotes() && !p.isCanary && l.omitsCitedItem(p) {
+			return policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: pb.EscalationReason_ESCALATION_REASON_EVIDENCE_OMITTED}
+		}
+	}
+	return result
 }
 
 // assignReviewers records in the group of an approval which reviewers signed it, if any did.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -246,6 +247,9 @@ func (h *harness) escalateFirewallChange(endorserCount int) uint64 {
 // Version 4 accepts each approval, so only the checks of version 5 can refuse it.
 func TestTeamApprovesOnlyWhatTheEntryProvesEligible(t *testing.T) {
 	setFirewallAction := func(proposal *pb.Proposal) { proposal.Change.Action = "firewall.add_rule" }
+	replaceAttestor := func(h *harness, name string) {
+		h.applyAction(h.draftChange(&pb.Operation{Body: &pb.Operation_RegisterAttestor{RegisterAttestor: &pb.Attestor{Name: name, PublicKey: genesistest.DeriveKey("new").GetPublicKey()}}}))
+	}
 	registerProposer := func(key string) *pb.Operation {
 		client := &pb.Client{Name: proposerName, PublicKey: genesistest.DeriveKey(key).GetPublicKey(), Roles: []pb.Role{pb.Role_ROLE_PROPOSER}}
 		return &pb.Operation{Body: &pb.Operation_RegisterClient{RegisterClient: client}}
@@ -282,6 +286,16 @@ func TestTeamApprovesOnlyWhatTheEntryProvesEligible(t *testing.T) {
 			index := h.escalateChange("pay/a")
 			h.applyAction(h.draftChange(registerProposer("new")))
 			return index
+		}},
+		"replaced attestor": {"revoked the key of an attestor", func(h *harness) uint64 {
+			index, attestor := h.escalateFirewallChange(1), h.Log.FindDomain("firewall").Policy.Source.GetObligations()[0].GetAttestors()[0]
+			replaceAttestor(h, attestor)
+			h.applyAction(h.draftChange(newTeam("other")))
+			return index
+		}},
+		"attestor replaced earlier": {"", func(h *harness) uint64 {
+			replaceAttestor(h, h.Log.FindDomain("firewall").Policy.Source.GetObligations()[0].GetAttestors()[0])
+			return h.escalateFirewallChange(1)
 		}},
 		"identity in another team": {"cannot approve it", func(h *harness) uint64 {
 			h.applyAction(h.draftChange(newTeam("other", func(team *pb.ReviewerTeam) {
@@ -336,4 +350,22 @@ func TestTeamOverridesNoDenialFromBeforeVersion5(t *testing.T) {
 		violation = errors.New("the team has approved a change that the operators denied, expected a rejection")
 	}
 	knownbug.ExpectFailure(t, "V5-129", violation, "the operators denied")
+}
+
+func TestEscalationThatOmitsACitedItemSaysSo(t *testing.T) {
+	hold, ticket := newFact("hold", "held", "edge", 1_000), newNote("ticket", "approved")
+	splitVotes := append(slices.Repeat([]*pb.Vote{newEndorsement("")}, validatorCount/2), newAbstention(uncertain))
+	for _, test := range []struct {
+		version  uint32
+		items    []*pb.Item
+		expected pb.EscalationReason
+	}{
+		{signing.ProtocolVersion, []*pb.Item{ticket}, pb.EscalationReason_ESCALATION_REASON_EVIDENCE_OMITTED},
+		{signing.ProtocolVersion, []*pb.Item{hold, ticket}, pb.EscalationReason_ESCALATION_REASON_DEADLINE},
+		{version4, []*pb.Item{ticket}, pb.EscalationReason_ESCALATION_REASON_DEADLINE},
+	} {
+		h := startInVersion(t, newFixture(validatorCount), test.version)
+		requireEqual(t, "outcome", h.decideWithItems(genesistest.ClientName, []*pb.Item{hold, ticket}, newCitingRejection(0, 1)).GetOutcome(), refused)
+		requireEqual(t, "reason", h.decideWithItems(genesistest.ClientName, test.items, splitVotes...).GetEscalationReason(), test.expected)
+	}
 }

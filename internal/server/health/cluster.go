@@ -189,6 +189,10 @@ func (c *Cluster) ListWarnings() []string {
 		}
 	}
 	for _, domain := range c.Report.Domains {
+		if len(domain.unanimousLineages) > 0 {
+			addWarning("domain %s stops committing if one member of %s stops, because its rejection budget is less than one member; install its profile again with a larger --max-rejection-share",
+				domain.Name, strings.Join(domain.unanimousLineages, ", "))
+		}
 		if len(domain.WaivedLineages) > 0 {
 			addWarning("domain %s commits without the veto of %s, which is waived", domain.Name, strings.Join(domain.WaivedLineages, ", "))
 		}

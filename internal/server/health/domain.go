@@ -51,6 +51,8 @@ type Domain struct {
 
 	// usable omits the validators that the domain has excluded.
 	usable validatorset.Set
+	// unanimousLineages have no spare member above their minimum.
+	unanimousLineages []string
 	// hasReducedSample is the result of policy.IsFromReducedSample.
 	hasReducedSample bool
 	// sufficientWaiver is the result of findSufficientWaiver.
@@ -70,6 +72,9 @@ func (a assessor) assessDomain(source *genesis.Domain) Domain {
 		domain.ZeroMinimumLineages, domain.hasReducedSample = rule.ListZeroMinimums(), policy.IsFromReducedSample(rule.Profile)
 		for index, lineage := range rule.Lineages {
 			minimum := rule.GetMinimum(index)
+			if minimum > rule.GetMaxMinimum(lineage.Members) {
+				domain.unanimousLineages = append(domain.unanimousLineages, lineage.Name)
+			}
 			if a.isWaived(source, lineage.Name) {
 				domain.WaivedLineages = append(domain.WaivedLineages, lineage.Name)
 			} else if rule.SumWeight(lineage.Members.Intersect(usable)) < minimum || slices.Contains(a.status.GetOutage().GetBlockingLineages(), lineage.Name) {

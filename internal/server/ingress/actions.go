@@ -125,7 +125,11 @@ func (s *ActionSubmitter) HandleFinalized(result *ledger.Result) {
 	}
 	for _, rejected := range result.RejectedActions {
 		if rejected.Ingress == s.config.Self {
-			s.finishMatching(func(queued *queuedAction) bool { return queued.ID == rejected.ActionID }, 0, &RejectedActionError{Cause: rejected.Err, LogSize: result.Checkpoint.GetLogSize()})
+			var err error = &RejectedActionError{Cause: rejected.Err, LogSize: result.Checkpoint.GetLogSize()}
+			if errors.Is(rejected.Err, ledger.ErrTeamCanOnlyDeny) {
+				err = fmt.Errorf("%w: %w", ErrInvalidAction, rejected.Err)
+			}
+			s.finishMatching(func(queued *queuedAction) bool { return queued.ID == rejected.ActionID }, 0, err)
 		}
 	}
 	if s.HasUnsent() {
