@@ -15,6 +15,7 @@ import (
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // judgeFailure is the result of each call of one lineage's judges, unless it has neither reason nor err.
@@ -194,8 +195,12 @@ func TestRateLimitExtendsTheDeadline(t *testing.T) {
 func TestPanelWidensPastRateLimitedMembers(t *testing.T) {
 	runLineageScenario(t, func(s *lineageScenario) {
 		s.checkCommit(s.submitTo(domains.Firewall), time.Second, "")
+		rule, workingCount := s.log.FindDomain(domains.Firewall).Rule.EnforceBudgets(), 0
+		for working := (validatorset.Set{}); slices.Contains(rule.ListMissedMinimums(working, ""), s.name); workingCount++ {
+			working.Add(s.lineage[workingCount].validator)
+		}
 		s.drawJudgeError = func(n *node, _ bool) error {
-			if slices.Contains(s.lineage[:2], n) {
+			if slices.Contains(s.lineage[:workingCount], n) {
 				return nil
 			}
 			return &judge.TransientError{IsRateLimit: true, RetryAfter: time.Minute, Cause: errors.New("status 429")}
