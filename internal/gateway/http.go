@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -41,6 +42,7 @@ type httpRoute struct {
 	method    string
 	wildcards []string
 	client    *upstreamClient
+	timeout   time.Duration
 	paths     *pathTranslator
 }
 
@@ -56,14 +58,13 @@ func (g *Gateway) addHTTPServer(name string, server ServerConfig) error {
 	if err != nil {
 		return err
 	}
-	client.Timeout = convertSeconds(g.config.UpstreamTimeoutSeconds)
 	routes := http.NewServeMux()
 	routes.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
 		denial := newAnswer(statusDenied, "no tool of server %q has a route for %s %.200q", name, request.Method, request.URL.Path)
 		beginExchange(request.Context()).finishExchange(denial).writeResponse(response)
 	})
 	for _, tool := range tools {
-		if err := (&httpRoute{tool: tool, client: client, paths: newPathTranslator(client.baseURL, "/http/"+name)}).registerPattern(routes); err != nil {
+		if err := (&httpRoute{tool: tool, client: client, timeout: convertSeconds(g.config.UpstreamTimeoutSeconds), paths: newPathTranslator(client.baseURL, "/http/"+name)}).registerPattern(routes); err != nil {
 			return fmt.Errorf("tool %q: %w", tool.name, err)
 		}
 	}
@@ -99,7 +100,7 @@ func (r *httpRoute) ServeHTTP(response http.ResponseWriter, request *http.Reques
 	upstream, err := r.executeRequest(e, request)
 	response.Header().Set("Server-Timing", e.times.formatHeader())
 	if answer := e.finishExchange(err); answer != nil {
-		answer.writeResponse(response)
+		r.paths.maskAnswer(answer).writeResponse(response)
 		return
 	}
 	defer upstream.Body.Close()
@@ -130,7 +131,7 @@ func (r *httpRoute) executeRequest(e *exchange, request *http.Request) (upstream
 		if err != nil {
 			return outcome{}, fmt.Errorf("%w: %w", errNotSent, err)
 		}
-		if upstream, err = r.client.Do(outgoing.WithContext(ctx)); err != nil { //nolint:bodyclose // ServeHTTP closes it.
+		if upstream, err = r.sendRequest(ctx, outgoing); err != nil { //nolint:bodyclose // ServeHTTP closes it.
 			return outcome{}, err
 		}
 		if code := upstream.StatusCode; code == http.StatusBadGateway || code == http.StatusGatewayTimeout {
@@ -140,6 +141,18 @@ func (r *httpRoute) executeRequest(e *exchange, request *http.Request) (upstream
 		return outcome{isApplied: upstream.StatusCode/100 == 2 || upstream.StatusCode == http.StatusSeeOther, note: fmt.Sprintf("HTTP status %d", upstream.StatusCode)}, nil
 	})
 	return upstream, err
+}
+
+// sendRequest omits http.Client, which fails on a Location that it cannot parse, and then quotes the server's whole URL.
+func (r *httpRoute) sendRequest(ctx context.Context, request *http.Request) (*http.Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	response, err := r.client.Transport.RoundTrip(request.WithContext(ctx))
+	if err != nil {
+		cancel()
+		return nil, fmt.Errorf("%s %s: %w", request.Method, request.URL, err)
+	}
+	response.Body = releasingBody{response.Body, cancel}
+	return response, nil
 }
 
 func (r *httpRoute) readArguments(request *http.Request) (arguments, error) {

@@ -75,7 +75,7 @@ func listTools(e *exchange, upstream *mcpUpstream) (tools []*mcp.Tool, err error
 		tools, err = upstream.listConfiguredTools(ctx)
 	}
 	if answer := e.finishExchange(err); answer != nil {
-		return nil, &jsonrpc.Error{Code: jsonrpc.CodeInternalError, Message: answer.Error()}
+		return nil, &jsonrpc.Error{Code: jsonrpc.CodeInternalError, Message: upstream.paths.maskAnswer(answer).Error()}
 	}
 	return tools, nil
 }
@@ -91,9 +91,9 @@ func answerToolCall(e *exchange, upstream *mcpUpstream, parameters *mcp.CallTool
 		if answer.ProposalKey != "" {
 			meta[metaProposalKey] = answer.ProposalKey
 		}
-		return &mcp.CallToolResult{Meta: meta, IsError: true, Content: []mcp.Content{&mcp.TextContent{Text: answer.Error()}}}, nil
+		return &mcp.CallToolResult{Meta: meta, IsError: true, Content: []mcp.Content{&mcp.TextContent{Text: upstream.paths.maskAnswer(answer).Error()}}}, nil
 	}
-	if response.protocolError != nil {
+	if upstream.paths.maskToolErrors(response); response.protocolError != nil {
 		return nil, response.protocolError
 	}
 	meta := mcp.Meta{}

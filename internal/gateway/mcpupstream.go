@@ -44,6 +44,8 @@ type mcpUpstream struct {
 	timeout      time.Duration
 	isRemote     bool
 	newTransport func() mcp.Transport
+	// paths has no tokens for a child.
+	paths *pathTranslator
 
 	mutex sync.Mutex
 	// connection is that of a child. It is nil, running, or has an open session.
@@ -64,6 +66,10 @@ func newMCPUpstream(g *Gateway, name string, config ServerConfig) (*mcpUpstream,
 		}
 	}
 	u := &mcpUpstream{name: name, tools: tools, pipeline: g.pipeline, timeout: convertSeconds(g.config.UpstreamTimeoutSeconds), isRemote: config.URL != ""}
+	u.paths = &pathTranslator{}
+	if baseURL, err := parseServerURL(config.URL); err == nil {
+		u.paths = newPathTranslator(baseURL, "/mcp/"+name)
+	}
 	switch {
 	case u.isRemote && len(config.Command)+len(config.Environment) == 0:
 		u.newTransport, err = prepareHTTPTransport(&g.config, config)

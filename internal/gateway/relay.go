@@ -2,12 +2,15 @@ package gateway
 
 import (
 	"bytes"
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/url"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
 )
 
 // The path of an upstream server's URL can be a credential, and responses quote it.
@@ -55,6 +58,28 @@ func (t *pathTranslator) maskTokens(text string) string {
 		text = strings.ReplaceAll(text, token, "REDACTED")
 	}
 	return text
+}
+
+func (t *pathTranslator) maskAnswer(a *answer) *answer {
+	masked := *a
+	masked.Message = t.maskTokens(a.Message)
+	return &masked
+}
+
+// maskToolErrors does not alter a successful result.
+func (t *pathTranslator) maskToolErrors(response toolResponse) {
+	if failure := response.protocolError; failure != nil {
+		failure.Message, failure.Data = t.maskTokens(failure.Message), []byte(t.maskTokens(string(failure.Data)))
+		if !json.Valid(failure.Data) { // A token was a number.
+			failure.Data = nil
+		}
+	} else if response.result.IsError {
+		for _, content := range response.result.Content {
+			if text, isText := content.(*mcp.TextContent); isText {
+				text.Text = t.maskTokens(text.Text)
+			}
+		}
+	}
 }
 
 func (t *pathTranslator) copyHeaders(destination, upstream http.Header) {

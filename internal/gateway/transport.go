@@ -99,20 +99,20 @@ func sendOnce(transport *http.Transport, request *http.Request) (*http.Response,
 		_ = connection.Close()
 		return nil, err
 	}
-	response.Body = connectionBody{response.Body, connection}
+	response.Body = releasingBody{response.Body, func() { _ = connection.Close() }}
 	return response, nil
 }
 
 var defaultPorts = map[string]string{"http": "80", "https": "443"}
 
-// connectionBody closes the connection of its response.
-type connectionBody struct {
+// releasingBody calls release when it is closed.
+type releasingBody struct {
 	io.ReadCloser
-	connection io.Closer
+	release func()
 }
 
-func (b connectionBody) Close() error {
-	defer b.connection.Close()
+func (b releasingBody) Close() error {
+	defer b.release()
 	return b.ReadCloser.Close()
 }
 

@@ -15,4 +15,4 @@ A standing approval needs `approver_identities` or `callers`, because no rule ca
 
 **Not chosen.** Dropping the self-approval from the answer would let a standing approval apply in its place. Requiring `approver_identities` alone would not suffice: a list with only a group lets `ann` pass under `user/ann`.
 
-**A regression of the first version,** found by a model that tested the fix. It compared only last segments, so all GitHub pipelines of the branch `main` were one party.
+**A regression of the first version:** [V5-167](v5-167-unrelated-caller-matches-approver.md).

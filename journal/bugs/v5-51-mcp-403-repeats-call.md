@@ -16,6 +16,4 @@ At 50 calls/s on four shared CPUs without TLS, three alternating runs added 4.2,
 
 **Not chosen.** Using the first session for the call saves a handshake, but a restart during the wait for the decision would then make the call `unknown`.
 
-**Two regressions of the first version,** found by a model that tested the fix.
-- A 404 for a lost session had a JSON-RPC error, which the SDK took for the tool's answer, so a call that never ran was `completed`. The body of an HTTP error now counts only with the call's ID, and never for a lost session; the call is `unknown` (`TestHTTPErrorIsAResultOnlyIfItAnswersTheCall`).
-- The first handshake ended with the caller's wait, so a slow server never got a write. It now continues, and a retry takes its result (`TestHandshakeOutlastsTheWaitOfItsRequest`).
+**Regressions of the first version:** [V5-165](v5-165-lost-mcp-session-completes-call.md) and [V5-166](v5-166-slow-mcp-handshake.md).

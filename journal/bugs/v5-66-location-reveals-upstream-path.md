@@ -12,6 +12,8 @@
 
 **Cost.** An identifier in the path that looks like a token is masked too. An error body above 16 MiB is not relayed if the path has a token.
 
-**What remains.** A successful body that quotes the server's URL is relayed as it is. The gateway cannot tell a credential from a project's ID, and masking that would alter results. MCP results are not masked either.
+**What remains.** A successful body that quotes the server's URL is relayed as it is. The gateway cannot tell a credential from a project's ID, and masking that would alter results. The same holds for a successful MCP result.
 
 **A mistake of the first version,** found by a model that tested the fix. It masked after the translation, and so also a server's name that equals a token (`TestLocationKeepsTheGatewaysOwnPath`).
+It also missed two errors. `http.Client` parses `Location` before it asks whether to follow it, and quotes the whole URL if that fails, so the HTTP adapter now calls the transport itself (`TestMalformedLocationIsRelayed`).
+And a remote MCP server's errors were not masked (`TestMCPErrorsOmitThePathOfTheServerURL`).
