@@ -30,5 +30,4 @@ A lineage of two whose model hangs used to delay each commit by the judge timeou
 Logging the new escalations as `UNCALIBRATED` without votes would have spared the verifiers a change, but hidden the dissent from the reviewers.
 Several tests assumed that a lineage could exceed its budget beside a commit. That now needs a waiver, so they use one. The simulator's small committees would have lost their panels, and with them that coverage, so their fixture states the minimums of release 0.4.
 
-**Found by a model that tested the fix.** `recount` applied the stated minimums to commits of version 5. It now applies the enforced ones to every commit that meets them (`TestRecountAppliesTheEnforcedMinimums`); `explain` still shows the stated ones.
-A stored profile whose `--max-rejection-share` leaves less than one member now needs every member of that lineage, so one stopped validator stops commits until operators install it with a larger share. A spare member would let one late rejection exceed the budget. `status` warns of it.
+The fix caused [V5-168](v5-168-stored-budget-below-one-member.md) and [V5-171](v5-171-recount-ignores-enforced-minimum.md).

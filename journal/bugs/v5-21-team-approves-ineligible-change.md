@@ -13,8 +13,7 @@ Requiring endorsements only of a change that matches a domain would not do: one 
 
 **Cost.** Only operators approve in a suspended or uncalibrated domain, a change of a covered action that misses its domain's `match`, or after a new policy or key. Approvals from before the upgrade stay valid for their execution window.
 
-**What the first fix missed.** A model that tested it found three gaps.
+**What the first fix missed.** A model that tested it found two gaps.
 
 - A resubmission without the cited hold got the reason `evidence_omitted` only if it would have committed. If a lineage abstained, a team could approve it. Every escalation with votes now gets that reason (`TestEscalationThatOmitsACitedItemSaysSo`).
 - An attestor's key could be replaced between the escalation and the approval. The ledger now remembers each such change for 90 days, by domain and configuration (the case "replaced attestor"). It knows none from before version 5.
-- The ingress reported the ledger's refusals as retryable, so `review` waited for its timeout. They are now final. Only the tester's script covers that.

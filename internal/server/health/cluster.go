@@ -158,6 +158,10 @@ func (c *Cluster) ListProblems() []string {
 			problems = append(problems, fmt.Sprintf("domain %[1]s may commit more harmful changes than its delta, because its profile omits the near-duplicates of its sample; "+
 				"next step: run `declog sample votes %[1]s`, and sign `declog governance draft --votes`, or suspend the domain", domain.Name))
 		}
+		if len(domain.unanimousLineages) > 0 {
+			problems = append(problems, fmt.Sprintf("domain %s cannot commit if one member of %s stops, because its rejection budget is less than one member; "+
+				"next step: sign `declog governance draft --retained-votes` with a larger --max-rejection-share", domain.Name, strings.Join(domain.unanimousLineages, ", ")))
+		}
 	}
 	return append(problems, slices.Concat(c.listPolicyProblems(), c.listArchiveProblems())...)
 }
@@ -189,10 +193,6 @@ func (c *Cluster) ListWarnings() []string {
 		}
 	}
 	for _, domain := range c.Report.Domains {
-		if len(domain.unanimousLineages) > 0 {
-			addWarning("domain %s stops committing if one member of %s stops, because its rejection budget is less than one member; install its profile again with a larger --max-rejection-share",
-				domain.Name, strings.Join(domain.unanimousLineages, ", "))
-		}
 		if len(domain.WaivedLineages) > 0 {
 			addWarning("domain %s commits without the veto of %s, which is waived", domain.Name, strings.Join(domain.WaivedLineages, ", "))
 		}

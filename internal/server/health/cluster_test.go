@@ -140,7 +140,7 @@ func TestProfileFromAReducedSampleIsAProblem(t *testing.T) {
 	}
 }
 
-func TestStoredBudgetBelowOneMemberIsAWarning(t *testing.T) {
+func TestStoredBudgetBelowOneMemberIsAProblem(t *testing.T) {
 	source := genesistest.New(24, signing.Ed25519Verifier{}).Log.Genesis
 	for _, budget := range []uint64{1, 0} {
 		source.Configuration.Profiles[0].Lineages[0].RejectionBudget = budget
@@ -148,9 +148,9 @@ func TestStoredBudgetBelowOneMemberIsAWarning(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		warnings := CollectCluster(t.Context(), mockSource{log, nil, 0}, time.Minute).ListWarnings()
-		if strings.Contains(strings.Join(warnings, ""), "one member of lineage-0 stops") != (budget == 0) {
-			t.Errorf("with a rejection budget of %d, the warnings are %q", budget, warnings)
+		problems := CollectCluster(t.Context(), mockSource{log, nil, 0}, time.Minute).ListProblems()
+		if strings.Contains(strings.Join(problems, ""), "one member of lineage-0 stops") != (budget == 0) {
+			t.Errorf("with a rejection budget of %d, the problems are %q", budget, problems)
 		}
 	}
 }
