@@ -1,0 +1,1 @@
+../gateway/gateway_harness.py

@@ -1,0 +1,1 @@
+../gateway/s3_store.py

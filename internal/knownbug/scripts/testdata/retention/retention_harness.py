@@ -1,0 +1,1 @@
+../reports/retention_harness.py

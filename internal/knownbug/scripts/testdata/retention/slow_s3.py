@@ -1,0 +1,1 @@
+../reports/slow_s3.py
