@@ -6,7 +6,7 @@ Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with
 
 | State | Bugs | Meaning |
 |---|---|---|
-| Open | 7 | Still a [known issue](../../docs/known-issues.md) |
+| Open | 7 | Still a [known issue](../../README.md#known-issues) |
 | Partly fixed | 8 | The remainder is a known issue |
 | Limit | 19 | No protocol could tell the bad run from a good one. [Promises](../../docs/reference/promises.md#limits-that-no-protocol-avoids) has the argument |
 | Refusal | 25 | It ends with an error that names the cause |
@@ -91,7 +91,7 @@ Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with
 
 ## Bugs that the checks of release 0.4 found
 
-Their IDs begin with `V4-`. Those that this table omits are open, and the [known issues](../../docs/known-issues.md) describe them.
+Their IDs begin with `V4-`. Those that this table omits are open, and the [known issues](../../README.md#known-issues) describe them.
 
 | ID | State | Result | Test |
 |---|---|---|---|

@@ -25,7 +25,7 @@ The script then passed with each of its three faults. `TestRepeatedCallReachesTh
 
 | Script | Disposition |
 |---|---|
-| `membership/four-validators-with-f1-cannot-replace` | N107 is a [known issue](../../docs/known-issues.md) |
+| `membership/four-validators-with-f1-cannot-replace` | N107 is a [known issue](../../README.md#known-issues) |
 | `connectors/narrowing-refused-in-replaced-group` | An unknown value is now an error that names `declog apply` (`TestConfiguredUnknownValueIsAnError`). `TestDeferredReplacementIsDecidedBeforeItsDeletion` asserts that the same narrowing then maps to an escalation |
 | `field/s3-virtual-hosted-store-is-unusable` | The fix is the key `s3.addressing`, which needs a host name, and the script's mock has only an IP address. `TestAddressingSelectsTheHost` asserts the host and path of the URL, but sends no request |
 
