@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -36,9 +37,36 @@ func (c *Client) ReportUntilHandover(ctx context.Context, epoch uint64, accepted
 		}
 		c.recordHandover(survey.Epoch, incomplete)
 		cause := survey.checkHandover(incomplete, accepted)
-		observe(survey, incomplete, cause)
+		if observe(survey, incomplete, cause); cause == nil && c.pool.epochStore != nil && len(survey.ListDepartures()) > 0 {
+			if err := c.pool.epochStore.SaveDepartures(survey.Epoch.GetEpoch()); err != nil {
+				slog.Warn("the epoch store has no record of the finished departures", "epoch", survey.Epoch.GetEpoch(), "error", err)
+			}
+		}
 		return cause
 	})
+}
+
+// ReportUntilDeparturesFinish returns once the next epoch cannot cut off a departed validator that has rationales to hand over.
+// It returns nil at once if epoch has ended, or a handover with the same epoch store has passed. It calls reportCause after each other survey.
+func (c *Client) ReportUntilDeparturesFinish(ctx context.Context, epoch uint64, reportCause func(error)) error {
+	if c.pool.epochStore != nil && c.pool.epochStore.HasDepartures(epoch) || len(Survey{Epoch: c.GetLatestEpoch()}.ListDepartures()) == 0 {
+		return nil
+	}
+	return c.surveyUntil(ctx, func(survey Survey, _ validatorset.Set) error {
+		cause := survey.checkDepartures()
+		if cause == nil || survey.Epoch.GetEpoch() > epoch {
+			return nil
+		}
+		reportCause(cause)
+		return cause
+	})
+}
+
+func (s Survey) checkDepartures() error {
+	if names := s.ListUnfinishedDepartures(); len(names) > 0 {
+		return fmt.Errorf("%w: start or keep running %q", ErrUnfinishedDeparture, names)
+	}
+	return nil
 }
 
 // checkHandover needs a current status of each validator, because any one may be the first to know of an obstacle.
@@ -61,8 +89,8 @@ func (s Survey) checkHandover(incomplete validatorset.Set, accepted AcceptedLoss
 		return fmt.Errorf("the validators %q run a release that reports neither ordered changes nor the handover of rationales; upgrade them, and keep the disks of departed validators", s.ListNames(outdated))
 	}
 	var causes []error
-	if names := s.ListUnfinishedDepartures(); len(names) > 0 && !accepted.Rationales {
-		causes = append(causes, fmt.Errorf("%w: start or keep running %q", ErrUnfinishedDeparture, names))
+	if !accepted.Rationales {
+		causes = append(causes, s.checkDepartures())
 	}
 	if reporters := s.FindLossReporters(); !reporters.IsEmpty() && !accepted.Evidence {
 		causes = append(causes, fmt.Errorf("%w according to the validators %q; 'declog status' lists the entries", ErrLostEvidence, s.ListNames(reporters)))
@@ -80,22 +108,28 @@ func (s Survey) FindLossReporters() (reporters validatorset.Set) {
 	return reporters
 }
 
-// ListUnfinishedDepartures returns the departed validators for which HasFinishedDeparture is false.
-func (s Survey) ListUnfinishedDepartures() (names []string) {
+// ListDepartures returns the validators that the latest change removed. One that departed earlier may still be a peer,
+// but that change has waited for it, and its report is not kept across epochs.
+func (s Survey) ListDepartures() (names []string) {
 	for _, validator := range s.Epoch.ListPeers()[len(s.Epoch.Validators):] {
-		if !s.HasFinishedDeparture(validator.GetName()) {
+		if _, wasMember := s.Epoch.FindEpoch(s.Epoch.GetEpoch() - 1).FindValidatorByName(validator.GetName()); wasMember {
 			names = append(names, validator.GetName())
 		}
 	}
 	return names
 }
 
+// ListUnfinishedDepartures returns the elements of ListDepartures for which HasFinishedDeparture is false.
+func (s Survey) ListUnfinishedDepartures() []string {
+	return slices.DeleteFunc(s.ListDepartures(), s.HasFinishedDeparture)
+}
+
 // HasFinishedDeparture reports whether more than f validators know that a departed one has dispersed its queued rationales,
-// and its successor has converted those from before protocol version 4. It is false unless every validator has answered.
+// and its successor has converted those from before protocol version 4.
 func (s Survey) HasFinishedDeparture(name string) bool {
 	reportCount := 0
 	for _, status := range s.Statuses {
-		if status == nil || slices.Contains(status.GetArchive().GetUnconvertedDepartures(), name) {
+		if slices.Contains(status.GetArchive().GetUnconvertedDepartures(), name) {
 			return false
 		}
 		if slices.Contains(status.GetArchive().GetFinishedDepartures(), name) {

@@ -58,3 +58,12 @@ func TestStatusOfAReleaseWithoutConversionsRecordsNone(t *testing.T) {
 		t.Error("a removal is allowed, although no status has a record of conversions")
 	}
 }
+
+func TestHandoverAwaitsOnlyTheValidatorsThatTheLatestChangeRemoved(t *testing.T) {
+	second, _ := genesistest.New(16, signing.Ed25519Verifier{}).ReplaceValidator(15, 16, 10)
+	third, _ := second.ReplaceValidator(15, 17, 20)
+	actual, expected := Survey{Epoch: third.Log}.ListUnfinishedDepartures(), second.Log.Validators[15].GetName()
+	if peerCount := len(third.Log.ListPeers()); peerCount != 18 || len(actual) != 1 || actual[0] != expected {
+		t.Errorf("among %d peers the unfinished departures are %q, expected 18 peers and only %s", peerCount, actual, expected)
+	}
+}

@@ -63,6 +63,24 @@ func (s *EpochStore) SaveHandover(epoch uint64) error {
 	return durable.WriteFile(s.getHandoverPath(epoch), nil, 0o644)
 }
 
+// SaveDepartures records that the validators that departed before epoch have handed over their rationales, or that an operator has abandoned those.
+func (s *EpochStore) SaveDepartures(epoch uint64) error {
+	if err := durable.CreateDirectory(s.directory, 0o755); err != nil {
+		return err
+	}
+	return durable.WriteFile(s.getDeparturesPath(epoch), nil, 0o644)
+}
+
+// HasDepartures reports whether SaveDepartures has recorded epoch.
+func (s *EpochStore) HasDepartures(epoch uint64) bool {
+	_, err := os.Stat(s.getDeparturesPath(epoch))
+	return err == nil
+}
+
+func (s *EpochStore) getDeparturesPath(epoch uint64) string {
+	return s.getHandoverPath(epoch) + "-departures"
+}
+
 // HasHandover reports whether SaveHandover has recorded epoch.
 func (s *EpochStore) HasHandover(epoch uint64) bool {
 	_, err := os.Stat(s.getHandoverPath(epoch))

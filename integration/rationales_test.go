@@ -140,6 +140,7 @@ func TestHandoverWaitsForTheEarlierRationalesOfADepartedValidator(t *testing.T) 
 	}
 	c.waitForStoredProposals()
 	c.runCommand("governance apply --allow-uncalibrated --force --abandon-rationales --remove-member " + removedName + operatorFlags)
+	c.requireFailure("governance apply --parameter cooldown_ms=50m"+operatorFlags+" --timeout 30s", "the next epoch would end the previous handover")
 	if output := c.runCommand("member handover --abandon-rationales" + clientFlags); strings.Contains(output, "can be shut down") {
 		t.Errorf("handover prints\n%s\nexpected that the rationales are abandoned", output)
 	}

@@ -11,3 +11,5 @@ Found by a model that tested the operator's procedures.
 **Test.** `TestRecoveryWithholdsEvidenceThatOneStoreRecordsAsRedacted`, with the flag as its twin.
 
 **Cost.** A store that invents a redaction makes the operator omit that store or add the flag.
+
+A model that tested the fix found that a second run, which keeps that certificate, said nothing. It now reports the entry as a failure too.

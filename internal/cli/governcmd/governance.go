@@ -57,7 +57,7 @@ func (f *actionFlags) addFlags(command *cobra.Command, canSubmit, canDraft bool)
 }
 
 func (f *actionFlags) addAbandonFlag(command *cobra.Command) {
-	command.Flags().BoolVar(&f.abandonsRationales, "abandon-rationales", false, "accept the loss of rationales from before release 0.4 that are not yet converted")
+	command.Flags().BoolVar(&f.abandonsRationales, "abandon-rationales", false, "accept the loss of rationales that are not yet converted from before release 0.4, or not handed over by a departed validator")
 }
 
 // runAction drafts an action for the state in force, signs it with the keys, and submits it or writes the draft.
@@ -126,7 +126,7 @@ func submitDraft(ctx context.Context, app *console.Application, cluster *client.
 	if len(draft.Group) > 0 {
 		return submitGroup(ctx, app, cluster, draft, certificate)
 	}
-	if err := checkMembershipChange(ctx, app, cluster, draft.Before.Log, draft.After.Log, isForced); err != nil {
+	if err := checkMembershipChange(ctx, app, cluster, draft.Before.Log, draft.After.Log, isForced, draft.Signed.GetAction().GetAbandonsRationales()); err != nil {
 		return err
 	}
 	for _, operation := range draft.Signed.GetAction().GetChange().GetOperations() {

@@ -126,7 +126,7 @@ func simulateChange(ctx context.Context, app *console.Application, cluster *clie
 		return err
 	}
 	operations, err := deployment.PrepareMembershipChange(ctx, state.Log, edit, func(next *genesis.Log) error {
-		return checkMembershipChange(ctx, app, cluster, state.Log, next, isForced)
+		return checkMembershipChange(ctx, app, cluster, state.Log, next, isForced, accepted.Rationales)
 	})
 	if err != nil {
 		return err

@@ -80,7 +80,7 @@ func newCausePrinter(app *console.Application, prefix string) func(error) {
 }
 
 // checkMembershipChange waits, for half of the remaining time, until the validators can take the change.
-func checkMembershipChange(ctx context.Context, app *console.Application, cluster *client.Client, current, next *genesis.Log, isForced bool) error {
+func checkMembershipChange(ctx context.Context, app *console.Application, cluster *client.Client, current, next *genesis.Log, isForced, abandonsRationales bool) error {
 	if isForced || next.GetEpoch() == current.GetEpoch() {
 		return nil
 	}
@@ -89,8 +89,15 @@ func checkMembershipChange(ctx context.Context, app *console.Application, cluste
 		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
 		defer cancel()
 	}
-	if err := cluster.ReportUntilSafeToChange(ctx, current, next, newCausePrinter(app, "the change waits: ")); err != nil {
+	printCause := newCausePrinter(app, "the change waits: ")
+	if err := cluster.ReportUntilSafeToChange(ctx, current, next, printCause); err != nil {
 		return &console.ExitError{Code: console.ExitFailure, Err: fmt.Errorf("nothing was submitted; change fewer validators at a time, wait, or add --force: %w", err)}
+	}
+	if abandonsRationales {
+		return nil
+	}
+	if err := cluster.ReportUntilDeparturesFinish(ctx, current.GetEpoch(), printCause); err != nil {
+		return &console.ExitError{Code: console.ExitFailure, Err: fmt.Errorf("nothing was submitted, because the next epoch would end the previous handover: %w", addWaiverHints(err))}
 	}
 	return nil
 }

@@ -75,11 +75,8 @@ func waitForHandover(ctx context.Context, app *console.Application, cluster *cli
 }
 
 func printHandover(app *console.Application, survey client.Survey) error {
-	latest, departed, verifying := survey.Epoch, []string{}, []string{}
+	latest, departed, verifying := survey.Epoch, append([]string{}, survey.ListDepartures()...), []string{}
 	unfinished, lossReporters := append([]string{}, survey.ListUnfinishedDepartures()...), append([]string{}, survey.ListNames(survey.FindLossReporters())...)
-	for _, validator := range latest.ListPeers()[len(latest.Validators):] {
-		departed = append(departed, validator.GetName())
-	}
 	for _, status := range survey.Statuses {
 		if status.GetArchive().GetUnverifiedSegments() > 0 {
 			verifying = append(verifying, status.GetValidator())

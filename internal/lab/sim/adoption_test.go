@@ -80,6 +80,9 @@ func TestStatusNamesADepartedValidatorThatWasSilent(t *testing.T) {
 				}
 				s.operator.changeMembership(spares, s.nodes[3:4])
 				s.runUntilHandedOver()
+				if names := spares[0].getArchiveStatus().GetUnfinishedDepartures(); slices.Contains(names, s.log.Validators[3].GetName()) != isSilent {
+					s.failf("unfinished_departures is [%s] with isSilent = %t", strings.Join(names, " "), isSilent)
+				}
 				if names := spares[0].getArchiveStatus().GetFinishedDepartures(); slices.Contains(names, s.log.Validators[3].GetName()) == isSilent {
 					s.failf("finished_departures is [%s] with isSilent = %t", strings.Join(names, " "), isSilent)
 				}

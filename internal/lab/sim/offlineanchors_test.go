@@ -7,10 +7,12 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/operator/recovery"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // anchorDamagingBucket flips one bit of each sealed anchor that is read.
@@ -87,6 +89,14 @@ func TestRecoveryWithholdsEvidenceThatOneStoreRecordsAsRedacted(t *testing.T) {
 		stale := copyObjectStore(s.nodes[3])
 		leaked.redactBundle()
 		source := s.openArchive([]archive.Bucket{s.nodes[0].getObjectDirectory(), stale})
+		index, directory := leaked.receipt.GetEntry().GetIndex(), t.TempDir()
+		for _, source.IgnoresUnconfirmedRedactions = range []bool{true, false} {
+			report := require.Value(source.WriteCertificates(t.Context(), directory, index, index+1, func(uint64) {}))
+			kept := require.Value(verify.ReadCertificateFile(recovery.GetCertificatePath(directory, index)))
+			if (len(report.Failures) == 0) != source.IgnoresUnconfirmedRedactions || kept.GetEvidence() == nil {
+				s.failf("the report is %+v, expected a failure only in the second run, which keeps the full certificate", report)
+			}
+		}
 		for _, source.IgnoresUnconfirmedRedactions = range []bool{false, true} {
 			certificate, err := source.RecoverEntry(leaked.receipt.GetEntry().GetIndex())
 			if isIgnored := source.IgnoresUnconfirmedRedactions; certificate == nil || (certificate.GetEvidence() != nil) != isIgnored || (err == nil) != isIgnored || errors.Is(err, client.ErrRedacted) {

@@ -172,7 +172,10 @@ func (s *Source) WriteCertificates(ctx context.Context, outputDirectory string, 
 			certificate, err := s.RecoverEntry(index)
 			path := GetCertificatePath(outputDirectory, index)
 			if err != nil && !errors.Is(err, client.ErrRedacted) && s.hasFullCertificate(path, index) {
-				return nil
+				if !errors.Is(err, errUnconfirmedRedaction) {
+					return nil
+				}
+				certificate, err = nil, fmt.Errorf("%w; the full certificate of an earlier run is kept", err)
 			}
 			var hasMissingText bool
 			var rationaleErr error

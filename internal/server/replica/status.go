@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -44,6 +45,11 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	status.JudgeFault, status.DegradedJudgeEndpoints = r.prober.describeFaults()
 	status.Archive.UnconvertedValidators = r.archiver.unconverted
 	status.CompletedHandovers, status.Archive.FinishedDepartures = r.listCompletedHandovers(), r.rationales.holder.ListFinishedDepartures()
+	for _, departed := range r.config.Log.ListPeers()[len(validators):] {
+		if name := departed.GetName(); !slices.Contains(status.Archive.FinishedDepartures, name) || slices.Contains(status.Archive.UnconvertedDepartures, name) {
+			status.Archive.UnfinishedDepartures = append(status.Archive.UnfinishedDepartures, name)
+		}
+	}
 	if status.OrderedEpoch = r.config.Log.GetEpoch(); r.speculative.IsEpochEnding() {
 		status.OrderedEpoch++
 	}

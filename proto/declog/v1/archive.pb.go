@@ -1518,6 +1518,8 @@ type ArchiveStatus struct {
 	UnverifiedSegments uint64 `protobuf:"varint,60,opt,name=unverified_segments,json=unverifiedSegments,proto3" json:"unverified_segments,omitempty"`
 	// The entries of lost_evidence. Beyond 4,096 ranges, the closest are joined.
 	LostEntries []*IndexRange `protobuf:"bytes,61,rep,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
+	// The departed validators that are not in finished_departures, or are in unconverted_departures. A client of release 0.4 takes any other for finished.
+	UnfinishedDepartures []string `protobuf:"bytes,62,rep,name=unfinished_departures,json=unfinishedDepartures,proto3" json:"unfinished_departures,omitempty"`
 	// The departed validators that have told this run of the validator that they have dispersed all their queued rationales.
 	FinishedDepartures []string `protobuf:"bytes,63,rep,name=finished_departures,json=finishedDepartures,proto3" json:"finished_departures,omitempty"`
 	// The departed validators whose rationales from before protocol version 4 this validator, their successor, has yet to make durable.
@@ -1692,6 +1694,13 @@ func (x *ArchiveStatus) GetUnverifiedSegments() uint64 {
 func (x *ArchiveStatus) GetLostEntries() []*IndexRange {
 	if x != nil {
 		return x.LostEntries
+	}
+	return nil
+}
+
+func (x *ArchiveStatus) GetUnfinishedDepartures() []string {
+	if x != nil {
+		return x.UnfinishedDepartures
 	}
 	return nil
 }
@@ -2226,7 +2235,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x11converted_entries\x18\x12 \x01(\v2\x15.declog.v1.IndexRangeR\x10convertedEntriesJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\x11\"\x92\x01\n" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
-	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntriesJ\x04\b\x03\x10\x04\"\x81\b\n" +
+	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntriesJ\x04\b\x03\x10\x04\"\xb0\b\n" +
 	"\rArchiveStatus\x12'\n" +
 	"\x0fsealed_segments\x18\x01 \x01(\x04R\x0esealedSegments\x12&\n" +
 	"\x0fsealed_log_size\x18\x02 \x01(\x04R\rsealedLogSize\x120\n" +
@@ -2252,10 +2261,11 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x13unconverted_entries\x18\" \x01(\x04R\x12unconvertedEntries\x125\n" +
 	"\x16unconverted_validators\x18# \x03(\tR\x15unconvertedValidators\x12/\n" +
 	"\x13unverified_segments\x18< \x01(\x04R\x12unverifiedSegments\x128\n" +
-	"\flost_entries\x18= \x03(\v2\x15.declog.v1.IndexRangeR\vlostEntries\x12/\n" +
+	"\flost_entries\x18= \x03(\v2\x15.declog.v1.IndexRangeR\vlostEntries\x123\n" +
+	"\x15unfinished_departures\x18> \x03(\tR\x14unfinishedDepartures\x12/\n" +
 	"\x13finished_departures\x18? \x03(\tR\x12finishedDepartures\x125\n" +
 	"\x16unconverted_departures\x18@ \x03(\tR\x15unconvertedDeparturesB\x13\n" +
-	"\x11_least_redundancyJ\x04\b \x10!J\x04\b!\x10\"J\x04\b>\x10?\"\xdd\x01\n" +
+	"\x11_least_redundancyJ\x04\b \x10!J\x04\b!\x10\"\"\xdd\x01\n" +
 	"\rIndexManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
 	"\bsegments\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\bsegments\x12/\n" +
