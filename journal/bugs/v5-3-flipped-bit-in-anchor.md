@@ -13,5 +13,4 @@ The review asked for two *stores*. That is both too weak and too strong: validat
 
 **Tests.** `TestFlippedBitOfAnAnchorOmitsNoEntry` flips each bit of the first 120 bytes, in both formats, and expects the same range. `TestDamagedAnchorDeletesNothingFromABackup` does the like for read-only validators.
 
-**Cost.** 34 bytes per anchor, a change of format. A read-only validator whose anchor has no checksum waits up to 2.5 s for its peers, and applies a later deletion only if one of them has the same catalog.
-A model that tested the fix confirmed that a single such validator therefore serves entries that retention has deleted since its backup. That is still open.
+**Cost.** 34 bytes per anchor, a change of format. A read-only validator whose anchor has no checksum waits up to 2.5 s for its peers, and applies a later deletion only if one of them or its own objects confirm it ([V5-192](v5-192-backup-ignores-old-anchor.md)).

@@ -192,3 +192,36 @@ func TestBackupWithholdsWhatOnePeerRedactsWithoutStoringIt(t *testing.T) {
 		}
 	}
 }
+
+func TestObjectsConfirmTheDeletionInAnAnchorWithoutAChecksum(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 40))
+	env := v.services[0].env
+	catalog := env.GetCatalog()
+	for peer := 1; peer < len(v.services); peer++ {
+		v.silentPeers.Add(peer)
+	}
+	loadFirstIndex := func(encoded []byte) uint64 {
+		require.NoError(t, env.Bucket.Put(env.FormatSealedAnchorKey(), encoded))
+		v.restartServices(discardProgress)
+		v.services[0].SetCatalog(catalog[:3])
+		v.services[0].LoadLaterAnchor(catalog[2].GetEndIndex(), func() {})
+		v.runFor(3 * time.Second)
+		return v.services[0].GetStatus().GetFirstRetainedIndex()
+	}
+	encoded, expected := signing.Marshal(&pb.ArchiveAnchor{Version: signing.FormatVersion, Catalog: catalog[1:]}), catalog[1].GetFirstIndex()
+	if actual := loadFirstIndex(encoded); actual != 0 {
+		t.Errorf("first_retained_index is %d while the object store has segment 0, expected 0", actual)
+	}
+	require.NoError(t, env.Bucket.Delete(env.FormatOwnKey(catalog[0])))
+	if actual := loadFirstIndex(encoded); actual != expected {
+		t.Errorf("first_retained_index is %d after the deletion, expected %d", actual, expected)
+	}
+	for bit := range 8 * len(encoded) {
+		damaged := slices.Clone(encoded)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if actual := loadFirstIndex(damaged); actual > expected {
+			t.Fatalf("first_retained_index is %d after a flip of bit %d, expected at most %d", actual, bit, expected)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/repair"
@@ -95,14 +96,17 @@ func newClusterWithEvictedBundle(t *testing.T) (*virtualCluster, []map[string]st
 func TestZeroFilledRowIsRebuiltWhenItsShardsReturn(t *testing.T) {
 	t.Parallel()
 	v, originals := newClusterWithEvictedBundle(t)
+	for index := 2; index < len(v.services); index++ { // Without its digest, an object counts only after a proof at the rate of the scrub.
+		env := v.services[index].env
+		for _, segment := range env.GetCatalog() {
+			env.RecordDigest(environment.HashObject(segment, []byte(originals[index][env.FormatOwnKey(segment)])))
+		}
+	}
 	remountObjectStores := v.unmountObjectStores(2)
 	v.cluster.nodes[1].eraseBucket()
 	v.advanceFor(3 * time.Minute)
 	checkLostEvidence(t, v.services[1], &pb.IndexRange{End: 1})
 	remountObjectStores()
-	for _, service := range v.services { // The old data directories lack the digests, and a proof runs at the rate of the scrub.
-		service.env.ScrubRate = 0
-	}
 	v.restartServices((*Service).GetProgress)
 	v.advanceFor(2 * time.Minute)
 	v.checkRebuilt(originals)

@@ -58,13 +58,18 @@ func (l *anchorLoader) finishIfAllAnswered() {
 
 func (l *anchorLoader) readOwnAnchor() {
 	var anchor *pb.ArchiveAnchor
+	var catalog format.Catalog
 	var hasChecksum bool
 	var err error
-	l.env.Scheduler.RunJob(runloop.PoolArchive, func() { anchor, hasChecksum, err = l.env.ReadSealedAnchor() }, func() {
+	l.env.Scheduler.RunJob(runloop.PoolArchive, func() {
+		anchor, hasChecksum, err = l.env.ReadSealedAnchor()
+		if catalog = anchor.GetCatalog(); err == nil && !hasChecksum {
+			catalog = l.env.ConfirmCatalog(catalog)
+		}
+	}, func() {
 		if err == nil {
-			if l.env.Store.AdoptRedactionList(anchor.GetRedactions()); hasChecksum {
-				l.adoptCatalog(anchor.GetCatalog())
-			} else {
+			l.env.Store.AdoptRedactionList(anchor.GetRedactions())
+			if l.adoptCatalog(catalog); !hasChecksum {
 				l.anchors = append(l.anchors, anchor)
 				l.adoptConfirmed()
 			}

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -64,17 +63,7 @@ func (i *inspector) inspectObject(number uint64, inspect func(*pb.Segment, forma
 
 // checkTrailer reads only the end of an object.
 func (i *inspector) checkTrailer(number uint64, done func(*pb.Segment, error)) {
-	i.inspectObject(number, i.compareTrailer, done)
-}
-
-// compareTrailer runs in a job.
-func (i *inspector) compareTrailer(segment *pb.Segment, layout format.Layout) error {
-	trailer := layout.EncodeTrailer(i.env.Log.ID, segment)
-	stored, err := i.env.Bucket.GetRange(i.env.FormatOwnKey(segment), layout.GetRowsSize(segment), uint64(len(trailer))+format.ChecksumBytes)
-	if err == nil && !bytes.HasPrefix(stored, trailer) {
-		return objectstore.ErrCorruptObject
-	}
-	return err
+	i.inspectObject(number, i.env.CompareTrailer, done)
 }
 
 // checkObject verifies the checksum of a whole object, and its digest if that is recorded.

@@ -218,7 +218,7 @@ func (r *reconciler) checkSegment(number uint64, done func(time.Duration)) {
 	var hasDigest bool
 	r.inspector.inspectObject(number, func(segment *pb.Segment, layout format.Layout) error {
 		hasDigest = r.env.HasDigest(segment)
-		return r.inspector.compareTrailer(segment, layout)
+		return r.env.CompareTrailer(segment, layout)
 	}, func(segment *pb.Segment, err error) {
 		if segment != nil && !r.verifier.isInherited(segment) && hasDigest {
 			r.unverified = r.unverified.RemoveNumber(number)
