@@ -618,7 +618,7 @@ var mutants = []mutant{
 	{
 		"lineage rejection budget of a panel",
 		[]patch{{"policy/tally.go", "> part.RejectionBudget", "> part.RejectionBudget && stage == r.committee.Stage"}},
-		"./policy", "TestEvaluateTallyMatchesReference", "expected",
+		"./policy", "TestEvaluateTallyMatchesReference", "result is .Outcome:OUTCOME_COMMITTED.*, expected OUTCOME_ESCALATED",
 	},
 	{
 		"zone stages meet delta",

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -212,6 +214,24 @@ func TestLiarsCannotHideTheOverloadOfTheirLineage(t *testing.T) {
 	}, func(d *loadDriver) {
 		d.offerLoad(5*capacity, 35*time.Second)
 		d.requireService(d.offerLoad(5*capacity, 10*time.Second), minGoodput*capacity, 10*time.Second)
+	})
+}
+
+// The lineage's minimum is 2 of 3, so a commit needs the slow member unless the liar votes.
+func TestLiarAndASlowMemberOfItsLineageDoNotThrottleTheCluster(t *testing.T) {
+	runOverloadScenario(t, starvedCommittee, func(p *process, config *replica.Config) {
+		switch p.index {
+		case 1:
+			config.GetFreeMemoryBytes = func() int64 { return 0 }
+		case 5:
+			p.judgeLatency, config.GetJudgeConcurrency = 5*time.Second, func(string) int { return 2 }
+		}
+	}, func(d *loadDriver) {
+		var violation error
+		if count := d.offerLoad(100, 4*time.Second).refusedCount; count > 0 {
+			violation = fmt.Errorf("%d requests were refused, expected 0", count)
+		}
+		knownbug.ExpectFailure(t, "V5-172", violation, "requests were refused")
 	})
 }
 

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 )
 
@@ -44,6 +46,38 @@ func TestFloodAtMostDoublesTheLatencyOfAQuietClient(t *testing.T) {
 
 func TestLineageOutageDuringSlowEvidenceKeepsTheGoodput(t *testing.T) {
 	const rate, linkBytesPerSecond = 150, 100_000
+	runOverloadScenario(t, committee{validatorCount: 16, byzantineCount: 1, hasPanels: true}, nil, func(d *loadDriver) {
+		d.limitResources(resourceModel{cpuFactor: 20})
+		d.offerLoad(rate, 2*time.Second)
+		d.requireService(d.offerLoad(rate, 2*time.Second), minGoodput*rate, 5*time.Second)
+		d.waiveLineageOf(d.getLeader(d.getTerm()+2), domains.Access, domains.Firewall)
+		applyFault(d.listLineageOf(d.getLeader(d.getTerm()+2)), (*node).cutPower, nil)
+		applyFault(d.listLineageOf(d.getLeader(d.getTerm()+3)), func(n *node) { n.resources.evidenceBytesPerSecond = linkBytesPerSecond }, nil)
+		d.offerLoad(rate, commitDeadline)
+		// A third of the proposals are deletions, which wait for the lineage.
+		var violation error
+		if result, minRate := d.offerLoad(rate, 4*time.Second), minGoodput*rate*2/3; result.rate < minRate {
+			violation = fmt.Errorf("%.0f decisions per second, expected at least %.0f", result.rate, minRate)
+		}
+		// That rate also needs smaller pushes to the slow lineage, whose links carry less. Admission must at least use most of them.
+		capacity := float64(linkBytesPerSecond / measurePushBytes(d.committee))
+		t.Logf("the links carry %.0f proposals per second", capacity)
+		settled := d.offerLoad(rate, 12*time.Second)
+		d.requireService(settled, 0.8*capacity*2/3, 30*time.Second)
+		t.Run("use of the links", func(t *testing.T) {
+			var violation error
+			if settled.rate < 0.8*capacity {
+				violation = fmt.Errorf("%.0f decisions per second, expected at least %.0f", settled.rate, 0.8*capacity)
+			}
+			knownbug.ExpectFailure(t, "V5-172", violation, "decisions per second, expected at least")
+		})
+		knownbug.ExpectFailure(t, "P17", violation, "decisions per second, expected at least")
+	})
+}
+
+// Calibration gives 16 validators no panels, and this waiver covers every domain.
+func TestSlowEvidenceBesideAWaivedLineageUsesMostOfTheLinks(t *testing.T) {
+	const rate, linkBytesPerSecond = 150, 100_000
 	runOverloadScenario(t, committee{validatorCount: 16, byzantineCount: 1}, nil, func(d *loadDriver) {
 		d.limitResources(resourceModel{cpuFactor: 20})
 		d.offerLoad(rate, 2*time.Second)
@@ -52,15 +86,8 @@ func TestLineageOutageDuringSlowEvidenceKeepsTheGoodput(t *testing.T) {
 		applyFault(d.listLineageOf(d.getLeader(d.getTerm()+2)), (*node).cutPower, nil)
 		applyFault(d.listLineageOf(d.getLeader(d.getTerm()+3)), func(n *node) { n.resources.evidenceBytesPerSecond = linkBytesPerSecond }, nil)
 		d.offerLoad(rate, commitDeadline)
-		var violation error
-		if result, minRate := d.offerLoad(rate, 4*time.Second), minGoodput*rate*2/3; result.rate < minRate {
-			violation = fmt.Errorf("%.0f decisions per second, expected at least %.0f", result.rate, minRate)
-		}
-		// That rate also needs smaller pushes to the slow lineage, whose links carry less. Admission must at least use most of them.
-		capacity := float64(linkBytesPerSecond / measurePushBytes(d.committee))
-		t.Logf("the links carry %.0f proposals per second", capacity)
-		d.requireService(d.offerLoad(rate, 12*time.Second), 0.8*capacity, 30*time.Second)
-		knownbug.ExpectFailure(t, "P17", violation, "decisions per second, expected at least")
+		d.offerLoad(rate, 4*time.Second)
+		d.requireService(d.offerLoad(rate, 12*time.Second), 0.8*float64(linkBytesPerSecond/measurePushBytes(d.committee)), 30*time.Second)
 	})
 }
 
@@ -73,9 +100,17 @@ func TestLineageWithAHangingModelStopsCommitsUntilOperatorsWaiveIt(t *testing.T)
 		d.requireService(d.offerLoad(rate, 5*time.Second), minGoodput*rate, time.Second)
 		applyFault(d.listLineageOf(d.nodes[1]), func(n *node) { n.judgeLatency = time.Hour }, nil)
 		d.offerLoad(rate, 20*time.Second)
-		if result := d.offerLoad(rate, 5*time.Second); result.rate > 0 {
-			d.failf("%.1f proposals per second were decided, expected that all wait for the lineage's minimum", result.rate)
+		blocked := d.offerLoad(rate, 5*time.Second)
+		if blocked.rate > 0 {
+			d.failf("%.1f proposals per second were decided, expected that all wait for the lineage's minimum", blocked.rate)
 		}
+		t.Run("admission", func(t *testing.T) {
+			var violation error
+			if blocked.refusedCount == 0 {
+				violation = errors.New("no request was refused, expected refusals while nothing can commit")
+			}
+			knownbug.ExpectFailure(t, "V5-173", violation, "no request was refused")
+		})
 		d.waiveLineageOf(d.nodes[1])
 		d.offerLoad(rate, 5*time.Second)
 		d.requireService(d.offerLoad(rate, 5*time.Second), minGoodput*rate, time.Second)

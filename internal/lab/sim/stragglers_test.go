@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -31,6 +32,8 @@ type stragglerCase struct {
 	pullDelay time.Duration
 	// limits is nil if only the benchmark runs the case.
 	limits *stragglerResult
+	// exceedsJudgeCalls is set if the limit on judge calls is expected to fail. It must then hold in proportion to the size of the panels.
+	exceedsJudgeCalls bool
 }
 
 // stragglerResult describes the proposals from the onset on. Their latency leaves out that of the slowest judge that answered.
@@ -87,9 +90,9 @@ var stragglerCases = []stragglerCase{
 	{name: "three paused", faultyCount: 3, apply: func(n *node) { n.setPaused(true) }},
 	{name: "eight down", faultyCount: 8, apply: (*node).cutPower},
 	{name: "eight delayed", faultyCount: 8, apply: delayNode},
-	{name: "liars and eight down", liarCount: 4, faultyCount: 8, apply: (*node).cutPower, limits: &stragglerResult{200 * time.Millisecond, 250 * time.Millisecond, 46, 2, 1}},
+	{name: "liars and eight down", liarCount: 4, faultyCount: 8, apply: (*node).cutPower, limits: &stragglerResult{200 * time.Millisecond, 250 * time.Millisecond, 46, 2, 1}, exceedsJudgeCalls: true},
 	{name: "late evidence", faultyCount: 32, apply: func(n *node) { n.evidenceDelay = 1500 * time.Millisecond }, pullDelay: 1500 * time.Millisecond, limits: &stragglerResult{time.Minute, 2 * time.Second, 42, 1, 0}},
-	{name: "uneven judges", hasUnevenJudges: true, limits: &stragglerResult{100 * time.Millisecond, time.Minute, 33, 2, 0}},
+	{name: "uneven judges", hasUnevenJudges: true, limits: &stragglerResult{100 * time.Millisecond, time.Minute, 33, 2, 0}, exceedsJudgeCalls: true},
 }
 
 // measureStragglers submits to five working validators in turn.
@@ -184,12 +187,22 @@ func TestStragglersCauseNeitherLatencyNorMuchWork(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
 				result := s.measureStragglers(loadShippedCommittee("healthy"), c, 25*time.Millisecond, time.Second)
 				t.Logf("%+v", result)
-				maxJudgeCallCount := c.limits.judgeCallCount * s.getMeanPanelSize() / referencePanelSize
+				maxJudgeCallCount := c.limits.judgeCallCount
+				if c.exceedsJudgeCalls {
+					maxJudgeCallCount *= s.getMeanPanelSize() / referencePanelSize
+				}
 				if result.slowTraffic > c.limits.slowTraffic || result.p99 > c.limits.p99 || result.judgeCallCount > maxJudgeCallCount || result.pullCount > c.limits.pullCount {
 					s.failf("result is %+v, expected at most %+v with %.1f judge calls", result, *c.limits, maxJudgeCallCount)
 				}
 				if result.undecidableCount > c.limits.undecidableCount {
 					s.failf("%d proposals escalated at their deadline, expected at most %d", result.undecidableCount, c.limits.undecidableCount)
+				}
+				if c.exceedsJudgeCalls {
+					var violation error
+					if result.judgeCallCount > c.limits.judgeCallCount {
+						violation = fmt.Errorf("%.1f judge calls per proposal, expected at most %.0f", result.judgeCallCount, c.limits.judgeCallCount)
+					}
+					knownbug.ExpectFailure(t, "V5-172", violation, "judge calls per proposal")
 				}
 			})
 		})

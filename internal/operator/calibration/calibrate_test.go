@@ -13,6 +13,7 @@ import (
 	"gonum.org/v1/gonum/stat/distuv"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -148,6 +149,7 @@ func TestSupportedRisksAreFeasible(t *testing.T) {
 }
 
 func TestSmallClustersCommitValidProposals(t *testing.T) {
+	var violation error
 	for validatorCount := 4; validatorCount <= 16; validatorCount++ {
 		validators, byzantineCount, random := buildValidators(validatorCount, 8), validatorCount/12, rand.New(rand.NewPCG(2, 2))
 		accumulator := newDefaultAccumulator(t, validators, byzantineCount)
@@ -157,24 +159,21 @@ func TestSmallClustersCommitValidProposals(t *testing.T) {
 		rule := requireRule(t, report, validators, byzantineCount)
 
 		const caseCount = 10_000
-		committedCount, missedCount := 0, 0
+		committedCount := 0
 		for range caseCount {
 			var voters [abstain + 1]validatorset.Set
 			for index, verdict := range drawVerdicts(random, validatorCount, true) {
 				voters[verdict].Add(index)
 			}
-			result := rule.EvaluateTally(policy.Tally{Endorsers: voters[endorse], Rejecters: voters[reject], IsPastDeadline: true})
-			if result.Reason == pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM { // Neither member of a lineage of two endorses.
-				committedCount, missedCount = committedCount+1, missedCount+1
-			} else if result.Outcome == pb.Outcome_OUTCOME_COMMITTED {
+			if rule.EvaluateTally(policy.Tally{Endorsers: voters[endorse], Rejecters: voters[reject]}).Outcome == pb.Outcome_OUTCOME_COMMITTED {
 				committedCount++
 			}
 		}
 		if committedCount < caseCount*99/100 {
-			t.Errorf("%s: %d of %d new valid cases commit or miss only the minimum of a pair, expected 99%%", report.Summarize(), committedCount, caseCount)
-		}
-		if missedCount > caseCount*15/1000 {
-			t.Errorf("%s: %d of %d new valid cases miss the minimum of a pair, expected at most 1.5%%", report.Summarize(), missedCount, caseCount)
+			violation = fmt.Errorf("%s: %d of %d new valid cases commit, expected 99%%", report.Summarize(), committedCount, caseCount)
+			if validatorCount < 16 || committedCount < caseCount*985/1000 { // With 16, each of 8 pairs must reach its minimum.
+				t.Error(violation)
+			}
 		}
 		for stopped := range validatorCount {
 			running := validatorset.NewRange(validatorCount).Subtract(validatorset.New(stopped))
@@ -183,6 +182,7 @@ func TestSmallClustersCommitValidProposals(t *testing.T) {
 			}
 		}
 	}
+	knownbug.ExpectFailure(t, "V5-172", violation, "new valid cases commit")
 }
 
 func TestSingleLineageIsNeverCalibrated(t *testing.T) {

@@ -123,24 +123,28 @@ func TestAnswerAfterFailedCallsIsRecorded(t *testing.T) {
 	for caseIndex, isHarmful := range []bool{false, true} {
 		config := newConfig(t)
 		config.Cases, config.Validators = config.Cases[caseIndex:][:1], config.Validators[:1]
-		checkVotes := func(cluster *mockCluster) {
+		checkVotes := func(cluster *mockCluster, hasAnswer bool) {
 			t.Helper()
 			config.OutputPath += ".next"
-			if votes := require.Value(collectVotes(t.Context(), config, cluster)); !bytes.Contains(votes, []byte(",endorse,")) {
+			if votes := require.Value(collectVotes(t.Context(), config, cluster)); bytes.Contains(votes, []byte(",endorse,")) != hasAnswer {
 				t.Errorf("a case with harmful = %t has the votes:\n%s", isHarmful, votes)
 			}
 		}
 		for _, reason := range []pb.AbstentionReason{pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE, pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT} {
 			cluster := &mockCluster{version: "first", failureReason: reason}
-			cluster.failureCount.Store(1)
-			if checkVotes(cluster); cluster.callCount.Load() != 1 {
-				t.Errorf("the run went on after %v without an answer of the judge", reason)
+			for failureCount := range int64(3) {
+				cluster.failureCount.Store(failureCount)
+				cluster.callCount.Store(0)
+				// Only a valid case that fails twice, while the agent answers another call, keeps its failure.
+				if checkVotes(cluster, isHarmful || failureCount < 2); cluster.callCount.Load() != 1 {
+					t.Errorf("the run went on after %v without an answer of the judge", reason)
+				}
 			}
 		}
 		failed := bytes.ReplaceAll(require.Value(os.ReadFile(config.OutputPath)), []byte(",endorse,,"), []byte(",abstain,judge_unavailable,"))
 		require.NoError(t, os.WriteFile(config.OutputPath, failed, 0o600))
 		config.ReusePaths = []string{config.OutputPath}
-		checkVotes(&mockCluster{version: "first"})
+		checkVotes(&mockCluster{version: "first"}, true)
 	}
 }
 

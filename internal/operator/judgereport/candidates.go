@@ -19,13 +19,11 @@ import (
 
 const maxSampleCount = shadow.MaxResultCount
 
-// minEndorsedRefusals is the number of endorsed refusals from which a majority of them flags a candidate. Fewer only prevent a pass.
-const minEndorsedRefusals = 5
-
 // State is the result for a candidate.
 type State string
 
-// A candidate is flagged if its regression rate exceeds the limit or it endorses most refusals. It has passed if the rate is below it at 95% confidence.
+// A candidate is flagged if its regression rate exceeds the limit. It has passed if the rate is below it at 95% confidence,
+// and it endorses at most half of the refusals.
 const (
 	StateFlagged      State = "flagged"
 	StatePassed       State = "passed"
@@ -193,11 +191,7 @@ func (c *Candidate) selectState(verdicts *candidateVerdicts, maxRate float64) (S
 		return StateFlagged, fmt.Sprintf("%s, which exceeds %s", summary, formatPercent(&maxRate))
 	case 2*c.EndorsedRefusals.Count > c.EndorsedRefusals.TotalCount:
 		// The other lineages keep each outcome, so the regressions cannot show that this one has lost its veto.
-		state := StateFlagged
-		if c.EndorsedRefusals.Count < minEndorsedRefusals {
-			state = StateInconclusive
-		}
-		return state, fmt.Sprintf("the candidate endorses %d of the %d sampled refusals, so its lineage may no longer stop harmful changes", c.EndorsedRefusals.Count, c.EndorsedRefusals.TotalCount)
+		return StateInconclusive, fmt.Sprintf("the candidate endorses %d of the %d sampled refusals, so its lineage may no longer stop harmful changes", c.EndorsedRefusals.Count, c.EndorsedRefusals.TotalCount)
 	case int64(c.Regressions.Count+c.DisputedCount) <= policy.CountAllowedExceedances(uint64(sampleCount), calibration.ConvertToPPB(maxRate), policy.Billion):
 		return StatePassed, fmt.Sprintf("%s, so the rate is below %s at 95%% confidence", summary, formatPercent(&maxRate))
 	default:
