@@ -31,6 +31,10 @@ var nameSources = []nameSource{
 	{"aws_*", "arn resource_arn", "arn:"},
 	{"aws_security_group", "id", securityGroupPrefixes},
 	{"aws_default_security_group", "id", securityGroupPrefixes},
+	{"aws_default_network_acl", "id", "arn:{partition}:ec2:{region}:{account}:network-acl/"},
+	{"aws_default_route_table", "id", "arn:{partition}:ec2:{region}:{account}:route-table/"},
+	{"aws_default_subnet", "id", "arn:{partition}:ec2:{region}:{account}:subnet/"},
+	{"aws_default_vpc", "id", "arn:{partition}:ec2:{region}:{account}:vpc/"},
 	{"aws_*", "security_group_id", securityGroupPrefixes},
 	{"aws_ec2_tag", "resource_id", securityGroupPrefixes + " arn:{partition}:ec2:{region}:{account}:volume/ arn:{partition}:ec2:{region}::snapshot/"},
 	{"aws_s3_*", "bucket", bucketPrefixes},
@@ -86,6 +90,9 @@ const newIdentifier = "(new)"
 
 // findNewIdentifier returns the identifier of a new object, with the prefix that the configuration gives it.
 func (m *resourceMapper) findNewIdentifier(attribute, prefixes string) identifier {
+	if strings.HasPrefix(m.resource.Type, "aws_default_") { // The creation adopts an existing object, and not even its write shows which.
+		return identifier{attribute, prefixes, "*"}
+	}
 	attribute += "_prefix"
 	if slices.Contains(m.unknownPaths, attribute) {
 		return identifier{attribute, prefixes, unknownValue}

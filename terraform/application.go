@@ -266,7 +266,7 @@ func (s *Step) mapFinalValues() (*Workspace, error) {
 		}
 		key := fmt.Sprintf("%q %q %#v %#v", s.write.Type, s.write.Account, s.write.Prior, final.Change.After)
 		a.occurrences[key]++
-		final.occurrence = a.occurrences[key]
+		final.writeKey = fmt.Sprint(key, a.occurrences[key])
 	}
 	err := a.mapFinalChange(r, final, func(m *resourceMapper) (err error) {
 		if workspace.ExemptResources = m.appendExemptResource(nil); len(workspace.ExemptResources) > 0 {

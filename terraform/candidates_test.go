@@ -90,3 +90,29 @@ func TestManyCandidatesAffectTheirCommonPrefix(t *testing.T) {
 		t.Errorf("change affects %s, expected all instances of one block", getDescription(change, "affects"))
 	}
 }
+
+// V5-169: a description omits the inline rules, and a decision is claimed once.
+func TestWritesThatDifferOnlyInAnInlineRuleShareNoChange(t *testing.T) {
+	formatGroup := func(cidr string) string {
+		return `"vpc_id":"vpc-1","ingress":[{` + formatIngress(cidr, 22, 22) + `}],"egress":[{` + formatIngress("10.0.0.0/16", 443, 443) + `}]`
+	}
+	var resources []string
+	for _, name := range []string{"a[0]", "a[1]"} {
+		resources = append(resources, formatResource("aws_security_group."+name, "create", "", formatGroup("10.9.0.0/16"), `"after_unknown":{"ingress":[{"cidr_blocks":[true]}]}`))
+	}
+	plan, directory := readSavedPlan(t, formatResources(resources...), `resource "aws_security_group" "a" { ingress = local.rules }`), t.TempDir()
+	listContents := func(cidrs ...string) (contents []string) {
+		application := require.Value(terraform.CreateApplication(directory, plan))
+		for _, cidr := range cidrs {
+			for _, change := range applyWrite(application, newWrite("aws_security_group", "", formatGroup(cidr))) {
+				contents = append(contents, change.GetContent())
+			}
+		}
+		slices.Sort(contents)
+		return slices.Compact(contents)
+	}
+	contents := listContents("10.1.0.0/16", "10.2.0.0/16")
+	if reversed := listContents("10.2.0.0/16", "10.1.0.0/16"); len(contents) != 4 || !slices.Equal(contents, reversed) {
+		t.Errorf("the two orders give the changes\n%q\n%q\nexpected the same 4", contents, reversed)
+	}
+}

@@ -96,8 +96,8 @@ func (m *resourceMapper) fitAttributes(values attributes) (fitted attributes, is
 // setDigest covers the whole plan, so that the change belongs to no other: the resources of a plan act together.
 func (m *resourceMapper) setDigest(isUnmapped bool) {
 	inputs := []any{m.description.Target}
-	if m.resource.occurrence > 1 { // A decision is claimed once.
-		inputs = append(inputs, attributes{"occurrence": m.resource.occurrence})
+	if m.resource.writeKey != "" { // A decision is claimed once, and different writes can have the same description.
+		inputs = append(inputs, m.resource.writeKey)
 	}
 	if isUnmapped { // This makes Change.CreatedAt true.
 		inputs = append(inputs, m.plan.ReferenceTime.Unix())

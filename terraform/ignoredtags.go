@@ -36,9 +36,10 @@ func maySelectProtectionTag(argument string, element any) bool {
 	return isProtectionTag(text, "true") || isProtectionTag(text, "false") || statusKey().MatchString(splitWords(name)+" =")
 }
 
-// checkIgnoredTags reports a gap if a mapped change depends on the tags of an existing object, and the plan can lack one that protects it.
+// checkIgnoredTags reports a gap if a mapped change depends on the tags of an existing object, and the provider can hide one that protects it.
 func (m *resourceMapper) checkIgnoredTags() {
-	if (m.before != nil || m.hasPlannedOwner) && m.plan.mayIgnoreProtectionTag() {
+	readsOwner := m.plan.isProxied && m.findOwnerDomain() != "" // The provider hides the same tags from readOwner.
+	if (m.before != nil || m.hasPlannedOwner || readsOwner) && m.plan.mayIgnoreProtectionTag() {
 		m.addGap("the provider's ignore_tags can hide a tag that protects the resource")
 	}
 }

@@ -3,7 +3,8 @@ package terraform_test
 import (
 	"testing"
 
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/terraform"
 )
 
 func TestChangeEscalatesIfTheProviderCanIgnoreAProtectionTag(t *testing.T) {
@@ -29,10 +30,12 @@ func TestChangeEscalatesIfTheProviderCanIgnoreAProtectionTag(t *testing.T) {
 		checkSavedOutcome(t, formatPlan(rule, group), source, test.expected)
 		checkSavedOutcome(t, formatPlan(rule), source, "committed")
 
-		plan := readSavedPlan(t, formatPlan(formatResource("aws_subnet.a", "delete", `"id":"subnet-1"`, "")), source)
-		plan.Exemptions = &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"delete"}}}}
-		if exempt := plan.ListExemptResources(); len(exempt) > 0 {
-			t.Errorf("%+v: the exempt resources are %v", test, exempt)
+		// V5-80: an Application reads an owner outside the plan through the provider, which hides the same tags.
+		for _, resource := range []string{rule, formatResource("aws_iam_role_policy.a", "create", "", formatPrincipalPolicy("role", "ci"))} {
+			application := require.Value(terraform.CreateApplication(t.TempDir(), readSavedPlan(t, formatPlan(resource), source)))
+			if changes := application.Workspace.Changes; hasEscalation(changes) != (test.expected == "escalated") {
+				t.Errorf("%+v: the application has the changes %q", test, summarizeChanges(changes))
+			}
 		}
 	}
 }

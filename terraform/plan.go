@@ -103,9 +103,10 @@ type resourceChange struct {
 	write *Write
 	// plannedUnknowns keeps Change.AfterUnknown of the saved plan once write is set.
 	plannedUnknowns any
-	// candidates are the planned resources to which write can belong, if there are several. occurrence then numbers the writes with equal values.
+	// candidates are the planned resources to which write can belong, if there are several.
 	candidates []*resourceChange
-	occurrence int
+	// writeKey is set with candidates, and differs for each write. It has all final values, also secret ones, and numbers the writes with equal ones.
+	writeKey string
 	// isApplied is set if the provider has reported the success of write.
 	isApplied bool
 }

@@ -161,3 +161,20 @@ func TestConnectionOfAProvisionerMustBeConstant(t *testing.T) {
 	}
 	checkSavedOutcome(t, text, "", "blocked", "m-/a.tf.json", `{"resource":{"aws_security_group_rule":{"a":{"provisioner":{"remote-exec":{"connection":{"host":"${self.id}"}}}}}}}`)
 }
+
+// V5-180.
+func TestCreationThatAdoptsAnObjectIsCoveredByTheRestrictionOfEachOne(t *testing.T) {
+	const prefix = "arn:aws:ec2:r:" + otherAccount + ":"
+	for resourceType, name := range map[string]string{
+		"security_group": "security-group/sg-1", "vpc": prefix + "vpc/vpc-1", "subnet": prefix + "subnet/subnet-1",
+		"route_table": prefix + "route-table/rtb-1", "network_acl": prefix + "network-acl/acl-1",
+	} {
+		for typePrefix, isCovered := range map[string]bool{"aws_default_": true, "aws_": false} {
+			application := createApplication(t, "", formatResource(typePrefix+resourceType+".a", "create", "", `"region":"r"`, `"after_unknown":{"id":true,"arn":true}`))
+			err := application.Workspace.CheckRestrictions(newRestrictedState(name))
+			if change := application.Workspace.Changes[0]; (err != nil) != isCovered || isRestricted(change, name) != isCovered || isRestricted(change, "bucket/a") {
+				t.Errorf("%s%s affects %s with error %v under %s, expected covered = %t", typePrefix, resourceType, getDescription(change, "affects"), err, name, isCovered)
+			}
+		}
+	}
+}

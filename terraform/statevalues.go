@@ -36,7 +36,8 @@ func (p projection) hideStateValues(projected, values attributes) {
 	for name := range projected {
 		_, isBoolean := values[name].(bool)
 		isKeptRule := !p.isOld && slices.Contains(directions, name) // A group repeats the rules of other resources.
-		if !isBoolean && (!p.resource.isIdentifying(name) || isKeptRule) && (p.isOld || !p.isFromConfiguration(name)) {
+		isKeptSecret := !p.isOld && p.hasSensitiveOldValue && !p.plan.isConfigured(p.resource.Address, name)
+		if !isBoolean && (!p.resource.isIdentifying(name) || isKeptRule || isKeptSecret) && (p.isOld || !p.isFromConfiguration(name)) {
 			projected[name] = p.digestValue(name, values[name])
 		}
 	}
@@ -50,13 +51,23 @@ func (m *resourceMapper) findOldValueOrigin() string {
 		return ""
 	}
 	isReplaced := func(name string) bool {
-		return r.isIdentifying(name) && r.isListed(m.before, name) && !isEmpty(m.before[name]) && !isSubset(m.before[name], m.after[name]) &&
+		return r.isIdentifying(name) && r.isListed(m.before, name) && !isEmpty(m.before[name]) &&
+			(hasUnknown(m.after[name]) || !isSubset(m.before[name], m.after[name])) &&
 			(!m.isUpdate || m.after[name] != unknownValue || m.plan.mayConfigure(r, name))
 	}
-	if !slices.ContainsFunc(slices.Collect(maps.Keys(m.before)), isReplaced) {
+	if !m.mayBeImported() && !slices.ContainsFunc(slices.Collect(maps.Keys(m.before)), isReplaced) {
 		return ""
 	}
 	return m.findAnyCopy()
+}
+
+// mayBeImported reports whether the plan imports the object, or whether it has a name that neither its block nor the AWS provider has chosen.
+// The provider records the prefix of each name that it generates.
+func (m *resourceMapper) mayBeImported() bool {
+	r := m.resource
+	return r.Change.Importing != nil || IsAWSProvider(r.ProviderName) && slices.ContainsFunc([]string{"bucket", "identifier", "name"}, func(name string) bool {
+		return isKnownText(m.before[name]) && isEmpty(m.before[name+"_prefix"]) && !m.plan.isConfigured(r.Address, name)
+	})
 }
 
 // findAnyCopy returns one of the plan's unmarked copies, or "" if it has none or publicOutput lists the resource.

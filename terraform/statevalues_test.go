@@ -75,6 +75,32 @@ func TestOldIdentifierIsNotLoggedBesideAnUndeclaredRemoteOutput(t *testing.T) {
 	}
 }
 
+// L17, V5-181.
+func TestIdentifierOfUnknownOriginIsNotLoggedBesideAnUndeclaredRemoteOutput(t *testing.T) {
+	const store, computed = `"name":"SECRET","id":"SECRET","arn":"arn:aws:logs:r:1:log-group:SECRET"`, `"id":true,"arn":true`
+	const groupType, unnamedBlock = "aws_cloudwatch_log_group", `{"address":"aws_cloudwatch_log_group.a","expressions":{"retention_in_days":{"constant_value":30}}}`
+	formatPlan := func(resource, block, public string) string {
+		return addMembers(formatResources(resource), formatRemoteState(public)+`,"configuration":{"root_module":{"resources":[`+block+`]}}`)
+	}
+	for _, test := range []struct{ resource, block string }{
+		{formatResource(groupType+".a", "delete,create", store, `"name_prefix":"a"`, `"after_unknown":{"name":true,`+computed+`}`), ""},
+		{formatResource("aws_cloudwatch_metric_alarm.a", "delete,create", `"alarm_name":"SECRET","id":"SECRET"`, `"alarm_name":"a"`, `"after_unknown":{`+computed+`}`), ""},
+		{formatResource("aws_instance.a", "update", `"id":"SECRET"`, `"id":"SECRET","ami":"a"`, `"importing":{"id":"SECRET"}`), ""},
+		{formatResource(groupType+".a", "update", store, store+`,"retention_in_days":30`, `"importing":{"id":"SECRET"}`), unnamedBlock},
+		{formatResource(groupType+".a", "update", store, store+`,"retention_in_days":30`), unnamedBlock},
+	} {
+		checkIndependenceOfSecret(t, formatPlan(test.resource, test.block, remoteState+".outputs.topic"))
+		if text := formatLoggedText(readSavedPlan(t, formatPlan(test.resource, test.block, remoteState+".outputs"), "")); !strings.Contains(text, "SECRET") {
+			t.Errorf("%s logs %s, expected the identifier if the outputs are declared public", test.resource, text)
+		}
+	}
+	generated := store + `,"name_prefix":"SEC"`
+	update := formatResource(groupType+".a", "update", generated, generated+`,"retention_in_days":30`)
+	if text := formatLoggedText(readSavedPlan(t, formatPlan(update, unnamedBlock, ""), "")); !strings.Contains(text, "SECRET") {
+		t.Errorf("the update logs %s, expected the name that the provider has generated", text)
+	}
+}
+
 func TestOldInstanceKeyIsNotLoggedBesideAnUndeclaredRemoteOutput(t *testing.T) {
 	deleted := strings.Replace(formatResource("aws_sns_topic.a", "delete", `"name":"t"`, ""), `topic.a"`, `topic.a[\"SECRET\"]"`, 1)
 	moved := addMembers(formatResource("aws_sns_topic.a", "update", `"name":"t"`, `"name":"t","tags":{"a":"b"}`), `"previous_address":"aws_sns_topic.b[\"SECRET\"]"`)

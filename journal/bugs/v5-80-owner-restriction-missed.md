@@ -10,6 +10,8 @@ Found by a model that tested the Terraform connector; a review added `aws_ec2_ta
 
 `apply` does not depend on the plan: it reads the owner from the provider before each write, and again after a decision. An error blocks the write. A read needs every attribute of the provider's schema, so the proxy lets `UpgradeResourceState` complete a state that has only the ID.
 
+The first fix trusted that read too far, as a model that tested it found: the provider removes the tags that `ignore_tags` selects from it too, so `apply` added a rule to a frozen group outside the plan. If `ignore_tags` can hide a protecting tag, each rule and grant now escalates under `apply` (`TestChangeEscalatesIfTheProviderCanIgnoreAProtectionTag`).
+
 **Test.** `TestRestrictionOfAnOwnerIsFoundInAnyResource`, `TestWriteIsCheckedAgainstItsOwnerInTheCloud`, and `owners.txtar` with the real provider.
 
 **Cost.** One or two more reads for each rule or grant, which the credentials must permit. `gate` still cannot see an owner outside the plan.
