@@ -51,6 +51,9 @@ func (m *resourceMapper) findOldValueOrigin() string {
 		return ""
 	}
 	isReplaced := func(name string) bool {
+		if (name == "id" || name == "arn") && !m.isUpdate && m.after[name] == unknownValue && IsAWSProvider(r.ProviderName) {
+			return m.containsChangedValue(name)
+		}
 		return r.isIdentifying(name) && r.isListed(m.before, name) && !isEmpty(m.before[name]) &&
 			(hasUnknown(m.after[name]) || !isSubset(m.before[name], m.after[name])) &&
 			(!m.isUpdate || m.after[name] != unknownValue || m.plan.mayConfigure(r, name))
@@ -59,6 +62,17 @@ func (m *resourceMapper) findOldValueOrigin() string {
 		return ""
 	}
 	return m.findAnyCopy()
+}
+
+// containsChangedValue reports whether the old value of identifier, which is id or arn, contains the old value of another attribute that changes.
+// An AWS identifier is random or has its arguments in clear text, so it otherwise reveals no more than in an update.
+func (m *resourceMapper) containsChangedValue(identifier string) bool {
+	text, _ := m.before[identifier].(string)
+	return slices.ContainsFunc(m.resource.listChangedAttributes(), func(name string) bool {
+		return name != "id" && name != "arn" && !locationAttributes[name] && slices.ContainsFunc(listMarkedTexts(m.before[name], true), func(old string) bool {
+			return old != "" && sensitiveValue{text: old}.isContainedIn(strings.ToLower(text))
+		})
+	})
 }
 
 // mayBeImported reports whether the plan imports the object, or whether it has a name that neither its block nor the AWS provider has chosen.

@@ -94,6 +94,10 @@ func TestIdentifierOfUnknownOriginIsNotLoggedBesideAnUndeclaredRemoteOutput(t *t
 			t.Errorf("%s logs %s, expected the identifier if the outputs are declared public", test.resource, text)
 		}
 	}
+	replacement := formatResource(groupType+".a", "delete,create", store+`,"log_group_class":"STANDARD"`, `"name":"SECRET","log_group_class":"DELIVERY"`, `"after_unknown":{`+computed+`}`)
+	if text := formatLoggedText(readSavedPlan(t, formatPlan(replacement, "", ""), "")); !strings.Contains(text, "log-group:SECRET") {
+		t.Errorf("the replacement logs %s, expected the old ARN, whose name its block keeps", text)
+	}
 	generated := store + `,"name_prefix":"SEC"`
 	update := formatResource(groupType+".a", "update", generated, generated+`,"retention_in_days":30`)
 	if text := formatLoggedText(readSavedPlan(t, formatPlan(update, unnamedBlock, ""), "")); !strings.Contains(text, "SECRET") {

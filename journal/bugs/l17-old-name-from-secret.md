@@ -8,10 +8,10 @@ Known since release 0.4; a model that tested the Terraform connector reproduced 
 
 **Fix.** While the plan has any unmarked copy or undeclared remote output, every identifier or rule that a change removes counts as sensitive. The change logs digests and wildcards. A `data.delete` must name its ARN, and each deletion its instance key, so those are errors until `declog_public` lists the resource or the outputs.
 
-The first fix missed replacements, as a model that tested it found. It asked whether the old value is a subset of the new one, and an unknown value matches everything. So the old name was logged if the new one was unknown, and the old ID and ARN of every replacement. An unknown new value now counts as a removal (`TestIdentifierOfUnknownOriginIsNotLoggedBesideAnUndeclaredRemoteOutput`).
+The first fix missed replacements, as a model that tested it found. It asked whether the old value is a subset of the new one, and an unknown value matches everything. So the old name was logged if the new one was unknown, and the old ID and ARN of every replacement. An unknown new value now counts as a removal. A first attempt applied that to every ID and ARN, which refused each replacement of a data store that keeps its name; those of AWS count only if they contain a value that changes (`TestIdentifierOfUnknownOriginIsNotLoggedBesideAnUndeclaredRemoteOutput`).
 
 This does not cover a secret whose source has left the plan. That plan equals one in which the name was always public.
 
 **Test.** `TestOldIdentifierIsNotLoggedBesideAnUndeclaredRemoteOutput` and `TestOldInstanceKeyIsNotLoggedBesideAnUndeclaredRemoteOutput`.
 
-**Cost.** Beside such a copy, deletions and replacements of data and deletions of `for_each` instances need `declog_public`, and removals and replacements of rules escalate.
+**Cost.** Beside such a copy, deletions of data and of `for_each` instances need `declog_public`, and removals of rules escalate.

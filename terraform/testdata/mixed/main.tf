@@ -75,3 +75,7 @@ resource "aws_ssm_parameter" "password" {
   value       = "marked-secret"
   description = "unmarked-secret"
 }
+
+output "declog_public" {
+  value = ["aws_cloudwatch_log_group.replaced", "aws_security_group.updated"]
+}
