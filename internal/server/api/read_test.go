@@ -24,7 +24,7 @@ func TestCanceledRetrievalsStillCountAgainstTheirClient(t *testing.T) {
 		stopped, limits := make(chan struct{}), newLimiter(usage{requestCount: 1000, byteCount: 1 << 20})
 		defer close(stopped)
 		// The loop finishes no retrieval.
-		backend := &Backend{Store: store, Stopped: stopped, Post: func(func()) { startedCount.Add(1) }}
+		backend := &Backend{Store: store, Stopped: stopped, Post: func(func()) { startedCount.Add(1) }, ListPeerRedactions: func() []*storage.Redactions { return nil }}
 		for range 4 * maxConcurrentScans {
 			ctx, cancel := context.WithCancel(context.WithValue(t.Context(), callerKey{}, caller{lease: require.Value(limits.acquireLease("reader", 0, nil))}))
 			go func() { _, _ = retrieveEvidence(ctx, backend, &pb.Entry{Decision: &pb.Decision{}}) }()

@@ -21,7 +21,7 @@ const redactionReaderCount = 8
 
 // isWithheld reports whether hasRedaction holds for this validator's redactions, or in a read-only one for those of any peer's anchor.
 func (b *Backend) isWithheld(hasRedaction func(*storage.Redactions) bool) bool {
-	return hasRedaction(b.Store.GetRedactions()) || slices.ContainsFunc(b.Replica.GetArchive().ListPeerRedactions(), hasRedaction)
+	return hasRedaction(b.Store.GetRedactions()) || slices.ContainsFunc(b.ListPeerRedactions(), hasRedaction)
 }
 
 func newPeerRedactionError(subject string, entryIndex uint64) error {

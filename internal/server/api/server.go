@@ -49,6 +49,8 @@ type Backend struct {
 	Log     *genesis.Log
 	Replica *replica.Replica
 	Store   *storage.Store
+	// ListPeerRedactions returns the redactions of the peers' anchors, which only a read-only validator reads.
+	ListPeerRedactions func() []*storage.Redactions
 	// Post runs a function on the replica's loop, or drops it once Stopped is closed. PostUrgent overtakes it.
 	Post, PostUrgent func(func())
 	Stopped          <-chan struct{}

@@ -173,7 +173,7 @@ func (n *node) startReplica(ctx context.Context, loop *runloop.Loop, config repl
 		return nil, err
 	}
 	n.backend.Store(&api.Backend{
-		Log: n.log, Replica: started, Store: config.Store, Stopped: loop.GetStopped(),
+		Log: n.log, Replica: started, Store: config.Store, Stopped: loop.GetStopped(), ListPeerRedactions: started.GetArchive().ListPeerRedactions,
 		Post:       func(callback func()) { loop.Post(runloop.LaneBulk, callback) },
 		PostUrgent: func(callback func()) { loop.Post(runloop.LaneOrdering, callback) },
 	})
