@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -33,32 +34,38 @@ func (n *node) forgeRejections() {
 }
 
 // The five liars and one mistaken judge of their lineage together exceed its rejection budget.
+// The two other members cannot supply the minimum that such a budget needs, so operators waive it. The budget still applies.
 func TestValidatorsRefuteInventedRejections(t *testing.T) {
 	runWithoutHeal(t, func(base *simulation) {
 		s := &lineageScenario{simulation: base}
 		rejection := &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Obligation: 1}}}
+		hasRejected := false
 		s.startClusterWithConfig(loadCommittee(committee{validatorCount: 64, scenarioName: "healthy"}), func(p *process, config *replica.Config) {
 			startCall := config.Judge
 			config.Judge = func(c *justification.Case, done func(judge.Judgment, error)) {
-				switch slices.Index(s.lineage, p.node) {
-				case 0, 1, 2, 3, 4:
-				case 5:
+				switch index := slices.Index(s.lineage, p.node); {
+				case index >= 3:
+				case index >= 0 && !hasRejected: // The first to be called is in the panel.
+					hasRejected = true
 					p.requestsByID[c.ProposalID].recordVerdict(p.validator, rejection.GetVerdict())
 					p.RunAfter(0, func() { done(judge.Judgment{Vote: rejection}, nil) })
-				case 6, 7: // They supply the minimum, so all rejections precede the commit.
+				default: // All rejections precede the commit.
 					p.RunAfter(500*time.Millisecond, func() { startCall(c, done) })
-				default:
-					startCall(c, done)
 				}
 			}
 		})
 		s.lineage = s.listLineageOf(s.getLeader(s.getTerm() + 7))
-		applyFault(s.lineage[:5], (*node).forgeRejections, nil)
+		lineage, rule := s.log.Validators[s.lineage[0].validator].GetLineage(), s.log.FindDomain(domains.Firewall).Rule
+		if budget := rule.Profile.GetLineages()[slices.IndexFunc(rule.Lineages, func(l policy.Lineage) bool { return l.Name == lineage })].GetRejectionBudget(); budget >= 6 {
+			s.failf("the rejection budget of %s is %d, expected one that 6 rejections exceed", lineage, budget)
+		}
+		s.waiveLineageOf(s.lineage[0], domains.Firewall)
+		applyFault(s.lineage[3:], (*node).forgeRejections, nil)
 		valid := s.submitTo(domains.Firewall)
-		s.checkCommit(valid, 2*time.Second, "")
+		s.checkCommit(valid, 2*time.Second, lineage)
 		rejectedBy := require.Value(validatorset.Decode(valid.receipt.GetEntry().GetDecision().GetVotes().GetRejectedBy(), len(s.log.Validators)))
 		if rejectedBy.Count() != 6 {
-			s.failf("the entry has %d rejections, expected 6", rejectedBy.Count())
+			s.failf("the entry has the rejections of %v, expected 6 of %s", slices.Collect(rejectedBy.All()), lineage)
 		}
 	})
 }
