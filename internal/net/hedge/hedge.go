@@ -35,6 +35,9 @@ type Request[Response any] struct {
 	// awaited are the sources that have not answered. Those in overdue have been replaced.
 	awaited, overdue validatorset.Set
 	verifyingCount   int
+	// sends is in order of time, and hasResponse is set by any awaited response.
+	sends       []send
+	hasResponse bool
 }
 
 // Table holds the active requests by ID. It is not safe for concurrent use.
@@ -42,11 +45,12 @@ type Table[Response any] struct {
 	timers    Timers
 	active    map[uint64]*Request[Response]
 	responses responseTimer
+	late      lateTimer
 }
 
 // NewTable returns an empty Table.
 func NewTable[Response any](timers Timers) *Table[Response] {
-	return &Table[Response]{timers: timers, active: map[uint64]*Request[Response]{}}
+	return &Table[Response]{timers: timers, active: map[uint64]*Request[Response]{}, late: lateTimer{expired: map[uint64][]send{}}}
 }
 
 // CountActive returns the number of requests that have not ended.
@@ -56,9 +60,9 @@ func (t *Table[Response]) CountActive() int { return len(t.active) }
 func (t *Table[Response]) StartRequest(id uint64, request *Request[Response]) {
 	t.active[id] = request
 	now := t.timers.GetElapsed()
-	extension := max(t.responses.getEstimate(now)*5/4-request.HedgeDelay/2, 0)
+	extension := max(max(t.responses.getEstimate(now), t.late.getEstimate(now))*5/4-request.HedgeDelay/2, 0)
 	// Timers refer to the request by ID, so that they do not keep its responses alive.
-	t.timers.RunAfter(request.Timeout+extension, func() { t.EndRequest(id) })
+	t.timers.RunAfter(request.Timeout+extension, func() { t.expireRequest(id) })
 	// A measured request is hedged without extension. Otherwise a source that answers just before the hedge would raise each next estimate.
 	isMeasured := len(request.Sources) > 1 && t.responses.isIdle(now)
 	if isMeasured {
@@ -99,6 +103,7 @@ func (t *Table[Response]) advanceRequest(id uint64) {
 		source := r.Sources[0]
 		r.Sources = r.Sources[1:]
 		r.awaited.Add(source)
+		r.sends = append(r.sends, send{source, t.timers.GetElapsed()})
 		r.Send(source)
 	}
 }
@@ -108,8 +113,10 @@ func (t *Table[Response]) HandleResponse(id uint64, source int, response Respons
 	r := t.active[id]
 	isAwaited := r != nil && r.awaited.Contains(source)
 	if t.responses.recordResponse(id, source, isAwaited, t.timers.GetElapsed()); !isAwaited {
+		t.late.recordResponse(id, source, t.timers.GetElapsed())
 		return
 	}
+	r.hasResponse = true
 	r.awaited.Remove(source)
 	r.verifyingCount++
 	r.Verify(source, response, func(isAccepted bool) {
