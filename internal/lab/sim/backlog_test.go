@@ -46,3 +46,34 @@ func TestBacklogKeepsTheDiskWithinTheHotWindow(t *testing.T) {
 		})
 	}
 }
+
+// The pending shards exceed half of their partition, so only the later partitions make their copies worthwhile.
+func TestUndecidedBacklogDoesNotStopEviction(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention})
+		restoreJudges := applyFault(s.nodes, func(n *node) { n.judgeLatency = time.Minute }, func(n *node) { n.judgeLatency = 0 })
+		n, loadShape := s.nodes[0], s.bundleShape
+		s.bundleShape = workload.Incompressible
+		var backlog []*request
+		for endBytes := n.getArchiveStatus().GetHotBytes() + tinyHotBytes/10; n.getArchiveStatus().GetHotBytes() < endBytes; {
+			backlog = append(backlog, s.submit(requestOptions{}))
+			s.runFor(50 * time.Millisecond)
+		}
+		s.runFor(time.Second)
+		restoreJudges()
+		s.bundleShape = loadShape
+		stopLoad := s.startSteadyLoad(archiveLoadInterval / 2)
+		for n.getArchiveStatus().GetFirstHotIndex() == 0 {
+			if s.runFor(100 * time.Millisecond); backlog[0].receipt != nil {
+				s.failf("the status is {%v}, expected an eviction before the backlog of %d proposals is decided", n.getArchiveStatus(), len(backlog))
+			}
+		}
+		stopLoad()
+		s.runUntilAnswered()
+		for _, r := range backlog {
+			if entry := r.receipt.GetEntry(); !n.process.hasShard(n.process.store, entry.GetEpoch(), entry.GetDecision().GetEncoding()) {
+				s.failf("%v lacks the shard of entry %d", n, entry.GetIndex())
+			}
+		}
+	})
+}

@@ -16,11 +16,13 @@ const copyRetryInterval = time.Second
 
 // settler tells the store when no future entry depends on a closed partition. It copies the shards of attempts that
 // are still pending to the open partition, because one slow decision would otherwise keep all later data on the disk.
-// A backlog is not copied. Its partitions are settled once it has been decided.
+// A backlog is copied only once that frees enough, together with later partitions. Otherwise it waits for its decisions.
 type settler struct {
 	config archiverConfig
 	// queue is in ascending order of partition.
-	queue     []settlement
+	queue []settlement
+	// nextIndex is the settlement to try next. It also covers those before it, whose copies exceeded their budgets.
+	nextIndex int
 	isCopying bool
 	// replayedHeight is the finalized height at the start. It is at most the height of each settlement.
 	replayedHeight uint64
@@ -63,13 +65,13 @@ func (s *settler) settlePartitions() {
 		delay := evidenceTimeoutsPerSettlement * time.Duration(s.config.Log.Parameters.GetEvidenceTimeoutMs()) * time.Millisecond
 		s.queue = append(s.queue, settlement{partitionNumber: number, startAt: now + delay})
 	}
-	if len(s.queue) == 0 || now < s.queue[0].startAt {
+	if len(s.queue) == 0 || now < s.queue[s.nextIndex].startAt {
 		return
 	}
-	if s.queue[0].height == 0 {
-		s.queue[0].height = store.GetHighestBlockHeight()
+	if s.queue[s.nextIndex].height == 0 {
+		s.queue[s.nextIndex].height = store.GetHighestBlockHeight()
 	}
-	next := s.queue[0]
+	next := s.queue[s.nextIndex]
 	if s.config.Finalized.GetHeight() < next.height {
 		return
 	}
@@ -86,11 +88,15 @@ func (s *settler) settlePartitions() {
 		isCopied, err = store.CopyShardsForward(next.partitionNumber, roots)
 		return err
 	}, func() {
-		if s.isCopying = false; !isCopied {
-			s.queue[0].startAt = s.config.GetElapsed() + copyRetryInterval
-			return
+		s.isCopying = false
+		switch now := s.config.GetElapsed(); {
+		case isCopied:
+			store.SettlePartitions(next.partitionNumber)
+			s.queue, s.nextIndex = s.queue[s.nextIndex+1:], 0
+		case s.nextIndex+1 < len(s.queue) && s.queue[s.nextIndex+1].startAt <= now:
+			s.nextIndex++
+		default:
+			s.queue[0].startAt, s.nextIndex = now+copyRetryInterval, 0
 		}
-		store.SettlePartitions(next.partitionNumber)
-		s.queue = s.queue[1:]
 	})
 }
