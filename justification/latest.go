@@ -35,8 +35,9 @@ type datedRecord struct {
 	// isWrapper means that it contains objects with a time or a subject, so that its own do not apply to all of it.
 	isWrapper bool
 	class     recordClass
-	// hasUnknownSubject is set with class, if the record shows neither that it is about the change nor that it is not.
-	hasUnknownSubject bool
+	// mayBeHeader is set with class, if the record has an incomplete subject and no other member that the predicate reads.
+	// It is never set under latest_by, where such a record supersedes others.
+	mayBeHeader bool
 }
 
 func newDatedRecord(value gjson.Result, item *pb.Item, member string) datedRecord {

@@ -54,7 +54,7 @@ func findCitationOf(citations []*pb.Citation, obligation, item uint32) int {
 	})
 }
 
-// classifyCitation divides the obligations for which the cited item is attested. It is unrelated if all cited records that show a subject have another one.
+// classifyCitation divides the obligations for which the cited item is attested. It is unrelated if all cited records but headers are about another change.
 func (c *Case) classifyCitation(citation *pb.Citation) (related, unrelated []uint32) {
 	if citation.GetItem() == 0 {
 		return nil, nil
@@ -72,7 +72,7 @@ func (c *Case) classifyCitation(citation *pb.Citation) (related, unrelated []uin
 				continue
 			}
 			class := c.classifyRecord(number, &record)
-			if record.hasUnknownSubject {
+			if record.mayBeHeader {
 				continue
 			}
 			if isUnrelated = class == classOtherChange; !isUnrelated {
@@ -130,16 +130,16 @@ func (c *Case) findContraryRecords(number uint32) (newest, latest *datedRecord) 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	records := c.listDatedRecords(number)
-	hasKnownSubject := map[uint32]bool{}
+	hasNonHeader := map[uint32]bool{}
 	for index := range records {
-		if c.classifyRecord(number, &records[index]); !records[index].hasUnknownSubject {
-			hasKnownSubject[records[index].itemNumber] = true
+		if c.classifyRecord(number, &records[index]); !records[index].mayBeHeader {
+			hasNonHeader[records[index].itemNumber] = true
 		}
 	}
 	for index := range records {
-		// Beside records that show their subject, one without it is a header, which says nothing about this change.
+		// A header says nothing about this change, but it is one only beside other records.
 		record := &records[index]
-		if record.class != classContrary || record.hasUnknownSubject && hasKnownSubject[record.itemNumber] {
+		if record.class != classContrary || record.mayBeHeader && hasNonHeader[record.itemNumber] {
 			continue
 		}
 		if newest == nil || record.item.GetAttestation().GetIssuedAtMs() > newest.item.GetAttestation().GetIssuedAtMs() {

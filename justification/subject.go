@@ -154,15 +154,16 @@ func (c *Case) evaluateClass(key citationKey, record *datedRecord) recordClass {
 	subjectErr := c.evaluatePredicate(subjects, key, record.value, nil)
 	isObject := record.value.IsObject()
 	hasMember := func(member string) bool { return isObject && record.value.Get(member).Exists() }
-	lacksMember := func(member string) bool { return !hasMember(member) }
+	lacksMember := func(member string) bool { return isObject && !hasMember(member) }
 	subject := subjects.subjects[key.obligation-1]
-	record.hasUnknownSubject = subjectErr != nil && !errors.Is(subjectErr, errPredicateFalse)
+	record.mayBeHeader = subjectErr != nil && !errors.Is(subjectErr, errPredicateFalse) && c.Policy.Source.GetObligations()[key.obligation-1].GetLatestBy() == "" &&
+		!slices.ContainsFunc(subject.predicateMembers, func(member string) bool { return hasMember(member) && !slices.Contains(subject.comparedMembers, member) })
 	switch hasOtherSubject := isObject && (!strings.Contains(record.value.Raw, ":") || errors.Is(subjectErr, errPredicateFalse)); {
 	case hasOtherSubject && !record.isWrapper:
 		return classOtherChange
 	case hasOtherSubject || errors.Is(err, ErrCostLimit) || checkValueLimits(record.value.Raw, MaxAttestedValueBytes) != nil:
 		return classUndetermined
-	case subjectErr != nil && (!slices.ContainsFunc(subject.members, lacksMember) || !slices.ContainsFunc(subject.predicateMembers, hasMember)):
+	case subjectErr != nil && (!slices.ContainsFunc(subject.members, lacksMember) || record.mayBeHeader && !slices.ContainsFunc(subject.predicateMembers, hasMember)):
 		return classUndetermined
 	}
 	return classContrary

@@ -195,3 +195,21 @@ func TestBackupDependsOnTheAncestorsOfItsARN(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordWithoutSubjectBesideOthersIsAnObjection(t *testing.T) {
+	const earlier = `{"resource":"r","holds":[],"checked_at":"2025-01-01T00:00:00Z"}`
+	const approval = `{"role":"owner","decision":"approved","approver":"ann","action":"data.delete","resource":"r","content":{"reason":"other"}}`
+	for _, test := range []struct{ kind, first, second, expected string }{
+		{"hold-status", earlier, `{"holds":["case 114"],"checked_at":"2026-01-01T00:00:00Z"}`, "no_hold:1"},
+		{"hold-status", earlier, `{"holds":["case 114"]}`, "no_hold:1"},
+		{"hold-status", earlier, `{"legal_hold":true,"checked_at":"2026-01-01T00:00:00Z"}`, "no_hold:1"},
+		{"hold-status", earlier, `{"holds":["case 114"],"checked_at":"2024-01-01T00:00:00Z"}`, ""},
+		{"approval", approval, `{"role":"owner","decision":"denied"}`, "owner_approval:1"},
+		{"approval", approval, `{"action":"data.delete","resource":"r"}`, ""},
+	} {
+		c := addRecords(proposeDeletion("r", "vault"), test.kind, "["+test.first+","+test.second+"]")
+		if actual := listObjectedItems(t, c, &pb.Citation{Obligation: 2}); actual != test.expected {
+			t.Errorf("%s: the objections are %q, expected %q", test.second, actual, test.expected)
+		}
+	}
+}
