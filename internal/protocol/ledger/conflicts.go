@@ -34,6 +34,7 @@ type conflictState struct {
 	history keyTable
 
 	// searchStarts is a cache: for a change, an entry index before whose chunk it has no live authorization.
+	// Snapshots omit it. It cannot change a result, because monotonic time never decreases, even at a correction, and only the last chunk grows.
 	searchStarts map[conflictKey]uint64
 
 	// The remaining fields are buffers of addFootprint.
