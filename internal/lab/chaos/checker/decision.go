@@ -114,26 +114,3 @@ func (c *checker) checkCommit(entry *pb.Entry, summary *logEntry, pinned *config
 	err = domainRule.checkLineageBudgets(endorsers, rejecters, decision.GetWaivedLineage())
 	c.assertTrue(WithinBudgets, isByPanel || err == nil, "entry %d is committed, but %v", index, err)
 }
-
-// checkDraws checks that a change takes no votes once it has used up its attempts in the cooldown.
-// Only a change with an earlier authorization may, so that a refusal can withdraw that, and it must not commit.
-func (c *checker) checkDraws() {
-	parameters := c.configurations[0].source.GetParameters()
-	dissentTimesMs, isAuthorized := map[history.Digest][]int64{}, map[history.Digest]bool{}
-	for index, entry := range c.log {
-		mayWithdraw := isAuthorized[entry.changeID] && entry.outcome != pb.Outcome_OUTCOME_COMMITTED
-		if entry.outcome == pb.Outcome_OUTCOME_COMMITTED || entry.outcome == pb.Outcome_OUTCOME_RESOLVED_APPROVED {
-			isAuthorized[entry.changeID] = true
-		}
-		if !entry.hasVotes {
-			continue
-		}
-		timesMs := dissentTimesMs[entry.changeID]
-		expiredCount, _ := slices.BinarySearch(timesMs, entry.ledgerTimeMs-parameters.GetCooldownMs()+1)
-		c.assertTrue(NoSecondDraw, mayWithdraw || len(timesMs)-expiredCount < int(parameters.GetMaxAttemptsPerChange()),
-			"entry %d has votes on a change that drew %d dissents in the cooldown", index, len(timesMs)-expiredCount)
-		if entry.hasDissent && entry.outcome != pb.Outcome_OUTCOME_COMMITTED {
-			dissentTimesMs[entry.changeID] = append(timesMs, entry.ledgerTimeMs)
-		}
-	}
-}

@@ -251,17 +251,38 @@ func TestDrawsOfOneChangeAreLimited(t *testing.T) {
 }
 
 func TestDrawBeyondTheLimitMayOnlyRefuseAnAuthorizedChange(t *testing.T) {
-	maxCount := int(fixture.Log.Parameters.GetMaxAttemptsPerChange())
-	for isLastRefused, expected := range map[bool]Promise{true: "", false: NoSecondDraw} {
-		entries := buildEntries()
-		for offset, entry := range entries[:maxCount+2] {
-			proposal := entry.Decision.SignedProposal.Proposal
-			proposal.Change.Resource = "repeated"
-			entry.Decision.SignedProposal = fixture.SignProposal(proposal, 0)
-			if offset > 0 && (offset <= maxCount || isLastRefused) {
-				refuse(entry.Decision)
+	for name, test := range map[string]struct {
+		item                   *pb.ItemSummary
+		isApplied, isCommitted bool
+		expected               Promise
+	}{
+		"newer than its source": {item: &pb.ItemSummary{IsBound: true, SourceChecksum: 1, IssuedAtMs: 11}},
+		"newer than all":        {item: &pb.ItemSummary{IsBound: true, SourceChecksum: 3, IssuedAtMs: 21}},
+		"same time":             {item: &pb.ItemSummary{IsBound: true, SourceChecksum: 2, IssuedAtMs: 20}, expected: NoSecondDraw},
+		"other resource":        {item: &pb.ItemSummary{SourceChecksum: 1, IssuedAtMs: 21}, expected: NoSecondDraw},
+		"applied":               {item: &pb.ItemSummary{IsBound: true, IssuedAtMs: 21}, isApplied: true, expected: NoSecondDraw},
+		"committed":             {item: &pb.ItemSummary{IsBound: true, IssuedAtMs: 21}, isCommitted: true, expected: NoSecondDraw},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := &logBuilder{Fixture: fixture}
+			appendDraw := func(items ...*pb.ItemSummary) *pb.Decision {
+				decision := b.appendCommit().GetDecision()
+				decision.SignedProposal.Proposal.Change.Resource = "repeated"
+				decision.SignedProposal = fixture.SignProposal(decision.GetSignedProposal().GetProposal(), 0)
+				decision.EvidenceSummary = EncodeMessage(&pb.EvidenceSummary{Items: items})
+				return decision
 			}
-		}
-		requireViolation(t, buildHistory(entries), expected)
+			appendDraw(&pb.ItemSummary{IsBound: true, SourceChecksum: 1, IssuedAtMs: 10}, &pb.ItemSummary{IsBound: true, SourceChecksum: 2, IssuedAtMs: 20})
+			for range fixture.Log.Parameters.GetMaxAttemptsPerChange() {
+				refuse(appendDraw())
+			}
+			if test.isApplied {
+				b.appendEntry(&pb.Entry{Claim: &pb.ClaimRecord{Claim: &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_APPLIED, ClaimId: "holder", EntryIndexes: []uint64{0}}}})
+			}
+			if last := appendDraw(test.item); !test.isCommitted {
+				refuse(last)
+			}
+			requireViolation(t, b.buildHistory(), test.expected)
+		})
 	}
 }

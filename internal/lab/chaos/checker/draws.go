@@ -1,0 +1,72 @@
+package checker
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/internal/lab/chaos/history"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// checkDraws checks that a change takes no votes once it has used up its attempts in the cooldown.
+// Only a proposal that could withdraw an authorization of the change may, and it must not commit.
+func (c *checker) checkDraws() {
+	parameters := c.configurations[0].source.GetParameters()
+	dissentTimesMs, authorizationIndexes, appliedHeights := map[history.Digest][]int64{}, map[history.Digest][]uint64{}, map[uint64]uint64{}
+	for index, entry := range c.log {
+		if entry.outcome == pb.Outcome_OUTCOME_COMMITTED || entry.outcome == pb.Outcome_OUTCOME_RESOLVED_APPROVED {
+			authorizationIndexes[entry.changeID] = append(authorizationIndexes[entry.changeID], uint64(index))
+		}
+		for _, claimedIndex := range entry.claim.GetEntryIndexes() {
+			if entry.outcome == pb.Outcome_OUTCOME_APPLIED && appliedHeights[claimedIndex] == 0 {
+				appliedHeights[claimedIndex] = entry.height
+			}
+		}
+		if !entry.hasVotes {
+			continue
+		}
+		timesMs := dissentTimesMs[entry.changeID]
+		expiredCount, _ := slices.BinarySearch(timesMs, entry.ledgerTimeMs-parameters.GetCooldownMs()+1)
+		isPermitted := len(timesMs)-expiredCount < int(parameters.GetMaxAttemptsPerChange()) ||
+			entry.outcome != pb.Outcome_OUTCOME_COMMITTED && slices.ContainsFunc(authorizationIndexes[entry.changeID], func(authorizationIndex uint64) bool {
+				return c.mayWithdraw(entry.decodeEntry().GetDecision(), &c.log[authorizationIndex], appliedHeights[authorizationIndex])
+			})
+		c.assertTrue(NoSecondDraw, isPermitted, "entry %d has votes on a change that drew %d dissents in the cooldown", index, len(timesMs)-expiredCount)
+		if entry.hasDissent && entry.outcome != pb.Outcome_OUTCOME_COMMITTED {
+			dissentTimesMs[entry.changeID] = append(timesMs, entry.ledgerTimeMs)
+		}
+	}
+}
+
+// mayWithdraw reports whether authorization existed and was not applied at the admission of decision, and has older evidence.
+// appliedHeight is 0 if it is not applied. Expiry is not checked: it follows the steady clock, which entries do not record.
+func (c *checker) mayWithdraw(decision *pb.Decision, authorization *logEntry, appliedHeight uint64) bool {
+	if authorization.height > decision.GetFirstHeight() || appliedHeight != 0 && appliedHeight < decision.GetFirstHeight() {
+		return false
+	}
+	decided := authorization.decodeEntry()
+	if resolution := decided.GetGovernance().GetAction().GetResolution(); resolution != nil && resolution.GetEscalationIndex() < uint64(len(c.log)) {
+		decided = c.log[resolution.GetEscalationIndex()].decodeEntry()
+	}
+	maxTimeMs := decided.GetLedgerTimeMs() + authorization.current.source.GetParameters().GetMaxProposalLifetimeMs()
+	authorizedItems := listBoundItems(decided.GetDecision())
+	return slices.ContainsFunc(listBoundItems(decision), func(item *pb.ItemSummary) bool {
+		isNewest := true
+		for _, authorized := range authorizedItems {
+			if item.GetIssuedAtMs() <= min(authorized.GetIssuedAtMs(), maxTimeMs) {
+				isNewest = false
+			} else if item.GetSourceChecksum() == authorized.GetSourceChecksum() {
+				return true
+			}
+		}
+		return isNewest
+	})
+}
+
+// listBoundItems returns the items that are attested for the resource of the decision's change.
+func listBoundItems(decision *pb.Decision) []*pb.ItemSummary {
+	summary := &pb.EvidenceSummary{}
+	_ = proto.Unmarshal(decision.GetEvidenceSummary(), summary) // The ledger also reads a malformed summary up to its defect.
+	return slices.DeleteFunc(summary.GetItems(), func(item *pb.ItemSummary) bool { return !item.GetIsBound() })
+}
