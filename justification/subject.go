@@ -157,7 +157,9 @@ func (c *Case) evaluateClass(key citationKey, record *datedRecord) recordClass {
 	lacksMember := func(member string) bool { return isObject && !hasMember(member) }
 	subject := subjects.subjects[key.obligation-1]
 	record.mayBeHeader = subjectErr != nil && !errors.Is(subjectErr, errPredicateFalse) && c.Policy.Source.GetObligations()[key.obligation-1].GetLatestBy() == "" &&
-		!slices.ContainsFunc(subject.predicateMembers, func(member string) bool { return hasMember(member) && !slices.Contains(subject.comparedMembers, member) })
+		!slices.ContainsFunc(subject.predicateMembers, func(member string) bool {
+			return hasMember(member) && !slices.Contains(subject.comparedMembers, member)
+		})
 	switch hasOtherSubject := isObject && (!strings.Contains(record.value.Raw, ":") || errors.Is(subjectErr, errPredicateFalse)); {
 	case hasOtherSubject && !record.isWrapper:
 		return classOtherChange
