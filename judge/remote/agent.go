@@ -87,7 +87,7 @@ func (a *agent) sumConcurrency() int {
 	var total, working int
 	for _, e := range a.endpoints {
 		if total += e.maxConcurrency; e.fault == nil {
-			working += e.maxConcurrency + e.slotlessCount
+			working += e.maxConcurrency + e.slotlessCount + e.confirmingCount
 		}
 	}
 	if working == 0 {

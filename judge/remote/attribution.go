@@ -62,6 +62,7 @@ func (e *endpoint) deliverCase(ctx context.Context, current *call, c *justificat
 		}
 		mayResume := e.isResumable && errors.Is(result.err, errConnectionLost)
 		if current.isLive && !mayResume && result.kind != resultTimeout && probeResult.kind == resultAssessed {
+			e.releaseSlot(current) // No result of confirmHealth leads to another request in this call.
 			probeResult = e.confirmHealth(ctx, failedAt)
 		}
 		switch {
@@ -158,6 +159,8 @@ func (e *endpoint) permitRepetition(ctx context.Context, caseID signing.Digest) 
 
 // confirmHealth probes until one fails, or the confirmation time after failedAt has passed.
 func (e *endpoint) confirmHealth(ctx context.Context, failedAt time.Time) callResult {
+	e.confirmingCount++
+	defer func() { e.confirmingCount-- }()
 	result := callResult{kind: resultAssessed}
 	for result.kind == resultAssessed && e.agent.getHealthTime().Sub(failedAt) < min(maxConfirmationTime, e.agent.options.JudgeTimeout/3) {
 		result = e.awaitConclusiveProbe(ctx)

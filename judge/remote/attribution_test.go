@@ -271,3 +271,32 @@ func TestPauseOfTheValidatorFailsNoEndpoint(t *testing.T) {
 	first.requireLiveCallCount(t, 1)
 	second.requireLiveCallCount(t, 0)
 }
+
+func TestCaseErrorOccupiesNoSlotDuringItsConfirmation(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	mock := startMockEndpoint(t)
+	mock.judgeLive.Store(new(newFailingJudge(errors.New("internal error"))))
+	c, options := buildLiveCase(t)
+	router, votes := newProbedRouter(t, options, mock.Config), make(chan *pb.Vote, 1)
+	go func() {
+		judgment, _ := router.Judge(t.Context(), c) // An error has no vote.
+		votes <- judgment.Vote
+	}()
+	mock.waitForLiveCalls(t, 1)
+	owner := router.agents["v1"]
+	getConcurrency := func() int {
+		owner.mutex.Lock()
+		defer owner.mutex.Unlock()
+		return owner.sumConcurrency()
+	}
+	waitUntil(t, "a concurrency of 3 during the confirmation", func() bool { return getConcurrency() == 3 })
+	owner.mutex.Lock()
+	if count := owner.endpoints[0].usedSlotCount; count != 0 {
+		t.Errorf("usedSlotCount is %d during the confirmation, expected 0", count)
+	}
+	owner.mutex.Unlock()
+	if vote := <-votes; vote.GetAbstentionReason() != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE || getConcurrency() != 2 {
+		t.Errorf("the vote is {%v} and the concurrency %d, expected the abstention for an error and 2", vote, getConcurrency())
+	}
+}

@@ -38,6 +38,8 @@ type endpoint struct {
 	connections []*connection
 	// usedSlotCount and slotlessCount together count the calls in progress. Neither exceeds maxConcurrency.
 	maxConcurrency, usedSlotCount, slotlessCount int
+	// confirmingCount counts the calls in confirmHealth, which have no request at the agent and are in neither count above.
+	confirmingCount int
 	// isResumable is the agent's latest JudgeResponse.resumable.
 	isResumable, isClosed bool
 	nextWarningAt         time.Time
@@ -58,8 +60,8 @@ type connection struct {
 
 // call is one case at one endpoint. It can span several requests.
 type call struct {
-	id              signing.Digest
-	isLive, hasSlot bool
+	id                          signing.Digest
+	isLive, hasSlot, isReleased bool
 	// hasAlternative reports whether another endpoint could take the case.
 	hasAlternative func() bool
 	// checkDelivery, unless it is nil, must pass before each request.
@@ -104,7 +106,12 @@ func (e *endpoint) runCall(ctx context.Context, current *call, c *justification.
 	return e.deliverCase(ctx, current, c)
 }
 
+// releaseSlot has no effect on a call that it has already released.
 func (e *endpoint) releaseSlot(ended *call) {
+	if ended.isReleased {
+		return
+	}
+	ended.isReleased = true
 	if ended.hasSlot {
 		e.usedSlotCount--
 	} else {
