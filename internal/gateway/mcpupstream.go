@@ -51,8 +51,8 @@ type mcpUpstream struct {
 	// connection is that of a child. It is nil, running, or has an open session.
 	connection  *task[*mcp.ClientSession]
 	connectedAt time.Time
-	// check is the handshake of checkServer whose result no request has seen, or nil.
-	check *task[struct{}]
+	// check is that of checkServer whose result no request has seen, or nil.
+	check *serverCheck
 }
 
 func newMCPUpstream(g *Gateway, name string, config ServerConfig) (*mcpUpstream, error) {
@@ -157,17 +157,48 @@ func (u *mcpUpstream) useSession(ctx context.Context, use func(*mcp.ClientSessio
 	return use(session)
 }
 
+// serverCheck has the first result of its handshakes.
+type serverCheck struct {
+	// ctx ends with that result, which cancels the other handshakes.
+	ctx         context.Context
+	setResult   func(error)
+	err         error
+	nextStartAt time.Time
+}
+
+func newServerCheck(lifetime context.Context) *serverCheck {
+	ctx, cancel := context.WithCancel(lifetime)
+	var once sync.Once
+	check := &serverCheck{ctx: ctx}
+	check.setResult = func(err error) {
+		once.Do(func() { check.err = err })
+		cancel()
+	}
+	return check
+}
+
 // checkServer returns an error unless a session can be opened. The handshake outlasts ctx, so that a retry finds its result.
+// A request adds a handshake, at most one per minConnectInterval, because the earlier ones may never be answered.
 func (u *mcpUpstream) checkServer(ctx context.Context) error {
 	u.mutex.Lock()
 	if u.check == nil {
-		u.check = startTask(u.pipeline.lifetime, &u.pipeline.background, mcpStartTimeout, func(ctx context.Context) (struct{}, error) {
-			return struct{}{}, u.useSession(ctx, func(*mcp.ClientSession) error { return nil })
-		})
+		u.check = newServerCheck(u.pipeline.lifetime)
 	}
 	check := u.check
+	if now := time.Now(); check.ctx.Err() == nil && !now.Before(check.nextStartAt) {
+		check.nextStartAt = now.Add(minConnectInterval)
+		u.pipeline.background.Go(func() {
+			ctx, cancel := context.WithTimeout(check.ctx, mcpStartTimeout)
+			defer cancel()
+			check.setResult(u.useSession(ctx, func(*mcp.ClientSession) error { return nil }))
+		})
+	}
 	u.mutex.Unlock()
-	_, err := check.waitForValue(ctx)
+	select {
+	case <-check.ctx.Done():
+		check.setResult(fmt.Errorf("%w: %w", errNotSent, check.ctx.Err())) // Only the gateway's shutdown ends check.ctx without a result.
+	case <-ctx.Done():
+	}
 	if ctx.Err() != nil {
 		return fmt.Errorf("connect to MCP server %q: %w", u.name, ctx.Err())
 	}
@@ -176,7 +207,7 @@ func (u *mcpUpstream) checkServer(ctx context.Context) error {
 	if u.check == check {
 		u.check = nil
 	}
-	return err
+	return check.err
 }
 
 func (u *mcpUpstream) getChildSession(ctx context.Context) (*mcp.ClientSession, error) {

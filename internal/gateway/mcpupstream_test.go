@@ -149,10 +149,28 @@ func TestHandshakeOutlastsTheWaitOfItsRequest(t *testing.T) {
 		return false
 	})
 	require.ErrorIs(t, upstream.checkServer(ctx), context.Canceled)
+	<-upstream.check.ctx.Done()
 	for expectedCount := range int64(2) {
 		require.NoError(t, upstream.checkServer(t.Context()))
 		requireEqual(t, handshakeCount.Load(), expectedCount+1)
 	}
+}
+
+func TestUnansweredHandshakeBlocksNoLaterRequest(t *testing.T) {
+	var hasHung atomic.Bool
+	firstCtx, endWait := context.WithCancel(t.Context())
+	upstream := startScriptedServer(t, func(_ http.ResponseWriter, method, _ string) bool {
+		if method == "initialize" && !hasHung.Swap(true) {
+			endWait()
+			<-t.Context().Done()
+		}
+		return false
+	})
+	require.ErrorIs(t, upstream.checkServer(firstCtx), context.Canceled)
+	time.Sleep(minConnectInterval)
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	require.NoError(t, upstream.checkServer(ctx))
 }
 
 // childScript answers each call according to its text. It answers a call with the text "held" after the next one.
