@@ -16,3 +16,7 @@ A standing approval needs `approver_identities` or `callers`, because no rule ca
 **Not chosen.** Dropping the self-approval from the answer would let a standing approval apply in its place. Requiring `approver_identities` alone would not suffice: a list with only a group lets `ann` pass under `user/ann`.
 
 **A regression of the first version:** [V5-167](v5-167-unrelated-caller-matches-approver.md).
+
+**The repair of V5-167 reopened a part,** as a model that tested it found. It removed only one segment, so the caller `ann` passed under an approval by `arn:aws:iam::111122223333:user/ann`.
+Now two names match if one, with or without its first segment, equals the last segments of the other. `TestNobodyApprovesTheirOwnChange` has that name, and fails without the change.
+A short name thus matches every longer one that ends in it, which fails closed. Two names with different prefixes of several segments still need `approver_identities`.

@@ -6,6 +6,6 @@
 
 **Cause.** Names were compared by their last segments.
 
-**Fix.** They are compared whole, and without their first segments.
+**Fix.** They are compared whole, and without their first segments. That was too narrow; [L12](l12-caller-approves-own-change.md) has the final rule.
 
 **Test.** `TestNobodyApprovesTheirOwnChange`.

@@ -46,11 +46,14 @@ func TestNobodyApprovesTheirOwnChange(t *testing.T) {
 		s.writeFile("approval.json", fmt.Sprintf(`{"decision":%q,"approved_at":%q,"role":"owner","action":"access.grant","resource":%q,"content":%s,%s}`,
 			decision, formatTime(-time.Hour), grant.GetResource(), grant.GetContent(), members))
 	}
-	for _, members := range []string{`"approver":"oidc:eve"`, `"approver":"User/Eve"`, `"approver":"eve"`, `"approver":"client"`, `"approver":"u17","approver_identities":["oidc:eve"]`} {
+	for _, members := range []string{`"approver":"oidc:eve"`, `"approver":"User/Eve"`, `"approver":"eve"`, `"approver":"client"`, `"approver":"arn:aws:iam::111122223333:user/eve"`,
+		`"approver":"u17","approver_identities":["oidc:eve"]`} {
 		writeApproval("approved", members)
 		_, err := s.collectEvidence(grant, "oidc:eve")
 		require.ErrorContains(t, err, "matches the client")
 	}
+	writeApproval("approved", `"approver":"arn:aws:iam::111122223333:user/steve"`)
+	s.requireUnmet(grant, "oidc:eve")
 	writeApproval("approved", `"approver":"user/evelyn"`)
 	s.requireUnmet(grant, "oidc:eve")
 	writeApproval("approved", `"approver":"u17","approver_identities":["github:repo:eve/tools:ref:main"]`)

@@ -37,14 +37,15 @@ func (q Query) IsRequester(name string) bool {
 	return mayBeSameParty(name, q.Client) || mayBeSameParty(name, q.Caller)
 }
 
-// mayBeSameParty compares names with and without their first segments, because each system has its own prefix for a party, as in user/ann, oidc:ann and ann.
+// mayBeSameParty reports whether one name, with or without its first segment, equals the last segments of the other.
+// Each system has its own prefix for a party, as in user/ann, oidc:ann, arn:aws:iam::1:user/ann and ann.
 func mayBeSameParty(left, right string) bool {
-	listSpellings := func(name string) []string {
-		name = justification.NormalizeName(name)
+	left, right = justification.NormalizeName(left), justification.NormalizeName(right)
+	endsWithName := func(text, name string) bool {
 		_, suffix, _ := strings.Cut(name, "/")
-		return []string{name, suffix}
+		return slices.ContainsFunc([]string{name, suffix}, func(spelling string) bool { return spelling != "" && strings.HasSuffix("/"+text, "/"+spelling) })
 	}
-	return slices.ContainsFunc(listSpellings(left), func(name string) bool { return name != "" && slices.Contains(listSpellings(right), name) })
+	return endsWithName(left, right) || endsWithName(right, left)
 }
 
 // Answer is a source's statement about a change.
