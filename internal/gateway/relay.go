@@ -20,9 +20,10 @@ const maxMaskedBodyBytes = 16 << 20
 
 var (
 	// relayedHeaders omits those that could give the caller an upstream session, such as Set-Cookie.
-	relayedHeaders    = []string{"Content-Type", "Etag", "Last-Modified", "Link", "Location", "Retry-After"}
-	linkTargetPattern = regexp.MustCompile(`<[^<>]*>`)
-	tokenPattern      = regexp.MustCompile(`[\w-]{8,}`)
+	relayedHeaders = []string{"Content-Type", "Etag", "Last-Modified", "Link", "Location", "Retry-After"}
+	// linkPartPattern splits a Link header into its targets and the text between them.
+	linkPartPattern = regexp.MustCompile(`<[^<>]*>|<?[^<]*`)
+	tokenPattern    = regexp.MustCompile(`[\w-]{8,}`)
 )
 
 // pathTranslator keeps the path of an upstream server's URL out of the responses that callers get.
@@ -53,6 +54,13 @@ func (t *pathTranslator) translateReference(reference string) string {
 	return t.gatewayPath + t.maskTokens(suffix+(&url.URL{RawQuery: target.RawQuery, Fragment: target.Fragment}).String())
 }
 
+func (t *pathTranslator) translateLinkPart(part string) string {
+	if strings.HasPrefix(part, "<") && strings.HasSuffix(part, ">") {
+		return "<" + t.translateReference(part[1:len(part)-1]) + ">"
+	}
+	return t.maskTokens(part)
+}
+
 func (t *pathTranslator) maskTokens(text string) string {
 	for _, token := range t.tokens {
 		text = strings.ReplaceAll(text, token, "REDACTED")
@@ -73,13 +81,24 @@ func (t *pathTranslator) maskToolErrors(response toolResponse) {
 		if !json.Valid(failure.Data) { // A token was a number.
 			failure.Data = nil
 		}
-	} else if response.result.IsError {
-		for _, content := range response.result.Content {
-			if text, isText := content.(*mcp.TextContent); isText {
-				text.Text = t.maskTokens(text.Text)
-			}
+	} else if response.result.IsError && len(t.tokens) > 0 {
+		*response.result = *t.maskErrorResult(response.result)
+	}
+}
+
+// maskErrorResult masks all members of result. It keeps only the text content if masking invalidates the JSON, as in a number.
+func (t *pathTranslator) maskErrorResult(result *mcp.CallToolResult) *mcp.CallToolResult {
+	masked := &mcp.CallToolResult{}
+	if encoded, err := json.Marshal(result); err == nil && json.Unmarshal([]byte(t.maskTokens(string(encoded))), masked) == nil {
+		return masked
+	}
+	masked = &mcp.CallToolResult{IsError: true, Content: []mcp.Content{}}
+	for _, content := range result.Content {
+		if text, isText := content.(*mcp.TextContent); isText {
+			masked.Content = append(masked.Content, &mcp.TextContent{Text: t.maskTokens(text.Text)})
 		}
 	}
+	return masked
 }
 
 func (t *pathTranslator) copyHeaders(destination, upstream http.Header) {
@@ -90,7 +109,7 @@ func (t *pathTranslator) copyHeaders(destination, upstream http.Header) {
 			case "Location":
 				value = t.translateReference(value)
 			case "Link":
-				value = linkTargetPattern.ReplaceAllStringFunc(value, func(target string) string { return "<" + t.translateReference(target[1:len(target)-1]) + ">" })
+				value = linkPartPattern.ReplaceAllStringFunc(value, t.translateLinkPart)
 			default:
 				value = t.maskTokens(value)
 			}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -8,7 +9,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/modelcontextprotocol/go-sdk/mcp"
 	"github.com/tidwall/gjson"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 const pathToken = "k3v9x7q2m5w8"
@@ -50,6 +54,37 @@ func TestMCPErrorsOmitThePathOfTheServerURL(t *testing.T) {
 		gateway.gateway.routes.ServeHTTP(recorder, request)
 		if body := recorder.Body.String(); strings.Contains(body, pathToken) || !strings.Contains(body, "at /REDACTED") {
 			t.Errorf("the response to %s is %s, expected a masked path", members, body)
+		}
+	}
+}
+
+func TestLinkParametersOmitThePathOfTheServerURL(t *testing.T) {
+	paths := newPathTranslator(require.Value(parseServerURL("https://a.example/hooks/"+pathToken)), "/http/"+pathToken)
+	for link, expected := range map[string]string{
+		`</hooks/TOKEN/log>; anchor="/hooks/TOKEN", <next>; rel=next`: `</http/TOKEN/log>; anchor="/hooks/REDACTED", <next>; rel=next`,
+		`</hooks/TOKEN <a> TOKEN> <`:                                  `</hooks/REDACTED <a> REDACTED> <`,
+	} {
+		header := http.Header{}
+		paths.copyHeaders(header, http.Header{"Link": {strings.ReplaceAll(link, "TOKEN", pathToken)}})
+		requireEqual(t, header.Get("Link"), strings.ReplaceAll(expected, "TOKEN", pathToken))
+	}
+}
+
+func TestEachMemberOfAToolErrorOmitsThePathOfTheServerURL(t *testing.T) {
+	const token = "123456789"
+	paths := newPathTranslator(require.Value(parseServerURL("https://a.example/"+token)), "/mcp/files")
+	for members, expected := range map[string]string{
+		`"isError":true,"structuredContent":{"path":"/TOKEN"}`:                                             `{"path":"/REDACTED"}`,
+		`"isError":true,"_meta":{"path":"/TOKEN"}`:                                                         `{"path":"/REDACTED"}`,
+		`"isError":true,"content":[{"type":"resource_link","name":"log","uri":"https://a.example/TOKEN"}]`: "a.example/REDACTED",
+		`"isError":true,"content":[{"type":"text","text":"at TOKEN"}],"structuredContent":{"id":TOKEN}`:    "at REDACTED",
+		`"structuredContent":{"path":"/TOKEN"}`:                                                            token,
+	} {
+		result := &mcp.CallToolResult{}
+		require.NoError(t, json.Unmarshal([]byte("{"+strings.ReplaceAll(members, "TOKEN", token)+"}"), result))
+		paths.maskToolErrors(toolResponse{result: result})
+		if actual := string(require.Value(json.Marshal(result))); !strings.Contains(actual, expected) || strings.Contains(actual, token) == result.IsError {
+			t.Errorf("the result {%s} becomes %s, expected %s and no token in an error", members, actual, expected)
 		}
 	}
 }

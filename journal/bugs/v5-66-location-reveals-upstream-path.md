@@ -17,3 +17,7 @@
 **A mistake of the first version,** found by a model that tested the fix. It masked after the translation, and so also a server's name that equals a token (`TestLocationKeepsTheGatewaysOwnPath`).
 It also missed two errors. `http.Client` parses `Location` before it asks whether to follow it, and quotes the whole URL if that fails, so the HTTP adapter now calls the transport itself (`TestMalformedLocationIsRelayed`).
 And a remote MCP server's errors were not masked (`TestMCPErrorsOmitThePathOfTheServerURL`).
+
+**Two more leaks,** found by a model that tested the second version. It masked only the targets of `Link`, and no longer a parameter such as `anchor` (`TestLinkParametersOmitThePathOfTheServerURL`).
+And it masked only the text of an MCP error result, not `structuredContent`, `_meta` or a resource link (`TestEachMemberOfAToolErrorOmitsThePathOfTheServerURL`).
+The whole result is now masked as JSON. If that makes it invalid, as when a token is a number, only its text content is relayed. Both tests fail without the change.
