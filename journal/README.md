@@ -19,6 +19,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [One table of rules by version](decisions/rules-by-version.md)
 - [Protocol version 3](decisions/protocol-version-3.md)
 - [Upgrading a version 1 log](decisions/upgrade.md)
+- [Lessons from fixing the bugs of release 0.4](decisions/fixing-release-0.4.md)
 
 ### Consensus and recovery
 
@@ -207,7 +208,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 
 ## Bugs
 
-The [index of all bugs](bugs/README.md) gives the state of each ID. The records are grouped by component and cause:
+The [index of all bugs](bugs/README.md) gives the state of each ID, and links to the file of each bug that was fixed or found after release 0.4. The earlier records are grouped by component and cause:
 
 - [Bugs in agents](bugs/agents.md)
 - [Bugs in the archive](bugs/archive.md)

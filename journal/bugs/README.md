@@ -1,5 +1,166 @@
 # All bugs since release 0.2
 
+## The bugs of release 0.4, and those found while fixing them
+
+Each has a file. "Open" means that all or a part of it is still a [known issue](../../README.md#known-issues); the file says which. Known issues on which nobody has worked yet have no file.
+The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../decisions/fixing-release-0.4.md) has what the fixes taught.
+
+| ID | State | Bug |
+|---|---|---|
+| [L1](l1-clients-without-a-pin.md) | Closed | clients without a pin accepted a second history |
+| [L2](l2-expired-validator-installs-second-history.md) | Closed | a validator older than the retention period installed another history |
+| [L3](l3-shrink-evicts-irreplaceable-shards.md) | Open | after a shrink, `t` lost disks lost evidence |
+| [L4](l4-objects-without-digest.md) | Closed | objects without a digest counted as redundancy |
+| [L6](l6-handover-abandons-rationales.md) | Closed | `member handover` passed although only the departing disk had a rationale |
+| [L7](l7-tags-hidden-by-environment.md) | Open | a hold tag that the environment hid permitted a deletion |
+| [L8](l8-state-move-evades-restriction.md) | Open | `state mv` evaded the restriction of an address |
+| [L11](l11-exempt-change-and-evidence.md) | Open | an exempt change outdated no evidence |
+| [L12](l12-caller-approves-own-change.md) | Closed | A caller approved its own change |
+| [L14](l14-exempt-tag.md) | Closed | an exempt tag ended a change freeze, or granted access |
+| [L16](l16-deferred-write-address.md) | Closed | a deferred write was checked and logged under another resource's address |
+| [L17](l17-old-name-from-secret.md) | Open | a deletion logged an old name that came from a secret |
+| [L20](l20-canceled-submission.md) | Closed | A canceled submission kills a validator |
+| [L24](l24-minimum-and-budget.md) | Closed | a change committed whose honest rejections exceeded a lineage's budget |
+| [L39](l39-goodput-without-margin.md) | Closed | A flood leaves very slow CPUs under 90% of their goodput |
+| [L46](l46-snapshot-without-proof.md) | Closed | a snapshot replaced a damaged log without a proof |
+| [L47](l47-damaged-validator-adopts-second-history.md) | Closed | a damaged validator adopted a second history |
+| [L48](l48-small-hot-window-stops-commits.md) | Closed | validators with a smaller hot window stopped for good |
+| [OA8](oa8-backup-serves-redacted-item.md) | Closed | a read-only backup served a redacted item |
+| [V4-5](v4-5-claim-without-result.md) | Closed | an interrupted `apply` left a claim without a result |
+| [V4-50](v4-50-votes-differ-from-sample.md) | Closed | `apply --votes` accepted a file that differed from the logged sample |
+| [V4-60](v4-60-second-history-is-not-reported.md) | Open | `status` passed although a second history was proved |
+| [V4-63](v4-63-claim-test-timeout.md) | Closed | A test of archived claims reached its time limit |
+| [V5-1](v5-1-deleted-log-segment.md) | Closed | a deleted log segment went unnoticed |
+| [V5-2](v5-2-departed-rationales-after-upgrade.md) | Open | an upgrade lost a departed validator's rationales |
+| [V5-3](v5-3-flipped-bit-in-anchor.md) | Closed | one flipped bit in an anchor shortened `recover` and `audit` |
+| [V5-4](v5-4-handover-before-the-change.md) | Closed | `member handover` passed before the ordered change applied |
+| [V5-5](v5-5-offline-transition.md) | Closed | `preflight` passed a lifecycle rule that takes old history offline |
+| [V5-6](v5-6-deleted-safety-file.md) | Closed | a deleted safety file was never written again |
+| [V5-7](v5-7-read-faults.md) | Open | a corrupt inode or a bad sector stopped a validator for good |
+| [V5-8](v5-8-format-accepts-second-history.md) | Closed | `format --from-data` accepted data of a second history |
+| [V5-9](v5-9-successor-restores-operator.md) | Closed | `successor` restored a removed operator |
+| [V5-10](v5-10-successor-drops-restrictions.md) | Closed | a successor silently ended quarantines and restrictions |
+| [V5-11](v5-11-sample-drops-errors.md) | Open | the sample dropped wrong endorsements as near-duplicates |
+| [V5-12](v5-12-missing-votes-weaken-profile.md) | Open | missing votes lowered the threshold and removed vetoes |
+| [V5-13](v5-13-redacted-cases-count.md) | Closed | after a redaction, cases that no judge saw counted as caught |
+| [V5-14](v5-14-observation-drops-settings.md) | Closed | an observation dropped the settings of the last profile |
+| [V5-15](v5-15-agents-lose-rejections.md) | Open | The shipped agents turned a rejection into an abstention or an endorsement |
+| [V5-16](v5-16-misspelled-votes-file.md) | Closed | another spelling in a votes file disabled its checks |
+| [V5-17](v5-17-pending-proposal-while-uncalibrated.md) | Closed | a pending proposal committed after its domain had become uncalibrated |
+| [V5-18](v5-18-pause-repeats-judge-call.md) | Closed | A pause of a validator repeated a judge call |
+| [V5-19](v5-19-crashing-agent-draws-again.md) | Closed | An agent that crashed on a case was asked until it endorsed |
+| [V5-20](v5-20-brief-provider-failure.md) | Closed | A provider's brief failure escalated valid proposals |
+| [V5-21](v5-21-team-approves-ineligible-change.md) | Closed | a team approved a refused change, or the proposal of a revoked key |
+| [V5-22](v5-22-self-approval-through-second-team.md) | Closed | a reviewer approved their own change through a second team |
+| [V5-23](v5-23-answer-for-next-escalation.md) | Closed | `review` gave a piped answer to the next escalation |
+| [V5-24](v5-24-drift-tests-that-cannot-fail.md) | Open | A drift test cannot fail, or names no lineage |
+| [V5-25](v5-25-crashing-candidate.md) | Closed | A candidate that crashes on a fifth of the cases passes |
+| [V5-26](v5-26-expired-label.md) | Closed | `judge collect` accepted a case whose date had passed |
+| [V5-27](v5-27-shadow-after-redaction.md) | Closed | A shadow judge gets an item after its redaction |
+| [V5-28](v5-28-labels-exclude-sound-lineage.md) | Closed | Labels exclude a sound lineage that rejects slowly |
+| [V5-29](v5-29-early-label-and-comma.md) | Closed | an early label, or a comma in a source, prevented calibration |
+| [V5-31](v5-31-late-result.md) | Closed | a late result outdated no evidence |
+| [V5-32](v5-32-retry-stops-blocking.md) | Closed | a retry stopped blocking dependent changes seconds after its pass |
+| [V5-33](v5-33-corrupt-backup-omitted.md) | Closed | after a refusal for a corrupt backup, the proposer omitted that report and committed |
+| [V5-34](v5-34-newer-rule-set.md) | Closed | a refusal on a newer rule set withdrew nothing |
+| [V5-35](v5-35-record-without-member.md) | Closed | a refusal on a record that lacks a member withdrew nothing |
+| [V5-36](v5-36-slow-clocks.md) | Open | slow clocks passed conflicting and withdrawn changes |
+| [V5-37](v5-37-older-item-replaces-denial.md) | Closed | under clock skew, an older item replaced a denial |
+| [V5-38](v5-38-approvals-without-single-use.md) | Closed | Under a policy without `single_use`, old and expired approvals passed |
+| [V5-39](v5-39-reads-that-return-credentials.md) | Closed | actions that return credentials counted as plain reads |
+| [V5-40](v5-40-approval-passes-twice.md) | Closed | one approval passed the gate twice |
+| [V5-41](v5-41-equivalent-names.md) | Closed | another spelling of a name evaded a restriction |
+| [V5-42](v5-42-missed-dependencies.md) | Closed | a dependency on a subtree or on a part missed a conflicting change |
+| [V5-43](v5-43-object-differs-from-resource.md) | Closed | a cluster-wide role binding committed under a harmless name |
+| [V5-44](v5-44-forbidden-notations.md) | Closed | four forbidden notations passed the shipped policies |
+| [V5-45](v5-45-favorable-evidence-withdraws.md) | Closed | a proposer withdrew another client's commit with favorable evidence |
+| [V5-46](v5-46-older-refusal-withdraws-approval.md) | Closed | a refusal on older evidence withdrew an approval |
+| [V5-47](v5-47-reserved-resource-name.md) | Closed | a change of the resource `#any resource` blocked unrelated claims |
+| [V5-48](v5-48-second-failure.md) | Closed | a second failure was not recorded |
+| [V5-50](v5-50-http2-reset-repeats-call.md) | Closed | After an HTTP/2 reset, one claimed call reached the upstream system three times |
+| [V5-51](v5-51-mcp-403-repeats-call.md) | Closed | After a 403 that followed the execution, one MCP call ran seven times |
+| [V5-52](v5-52-volume-update-destroys-data.md) | Open | An unguarded update of a volume destroyed data under a legal hold |
+| [V5-53](v5-53-error-responses-attested.md) | Closed | Error responses were attested as a verified backup and as "no hold" |
+| [V5-54](v5-54-half-bound-claim-and-missing-etags.md) | Open | A half-bound claim was attested as without a volume, and an outdated copy as a backup |
+| [V5-60](v5-60-owned-snapshot-counts-as-backup.md) | Closed | A snapshot that is deleted with its volume was attested as a backup |
+| [V5-63](v5-63-empty-list-approves-everyone.md) | Closed | `clients = []` extended a standing approval to everyone |
+| [V5-66](v5-66-location-reveals-upstream-path.md) | Open | `Location` revealed the credential in an upstream URL |
+| [V5-67](v5-67-withdrawn-oidc-key-stays-valid.md) | Closed | A key that the issuer had withdrawn stayed valid |
+| [V5-69](v5-69-mcp-failure-affects-other-calls.md) | Closed | One MCP call's failure blocked the others, or made them `unknown` |
+| [V5-70](v5-70-paused-mcp-server-defeats-timeout.md) | Closed | A paused MCP server made calls hang past their timeout |
+| [V5-72](v5-72-dead-connections.md) | Closed | After a dead connection or child process, every call is unknown |
+| [V5-76](v5-76-gateway-and-walkthrough-domain.md) | Closed | The gateway cannot use the walkthrough's domain |
+| [V5-77](v5-77-replica-destroyed.md) | Closed | a table's deletion destroyed its replica under a legal hold |
+| [V5-78](v5-78-unknown-value-evades-restriction.md) | Closed | an unknown value or a new object evaded a restriction |
+| [V5-79](v5-79-exempt-rule.md) | Closed | an exempt rule ignored a freeze, or opened a group to the internet |
+| [V5-80](v5-80-owner-restriction-missed.md) | Open | a freeze or lock that a data source shows was missed |
+| [V5-81](v5-81-update-logs-state-values.md) | Closed | a role's new description logged its sensitive policy |
+| [V5-82](v5-82-sensitive-call-in-other-syntax.md) | Closed | a call of `sensitive()` in another syntax was missed |
+| [V5-83](v5-83-blocked-write-removes-mark.md) | Closed | a blocked write removed a sensitivity mark |
+| [V5-84](v5-84-untrusted-provider-runs.md) | Closed | an untrusted provider ran before it was refused |
+| [V5-86](v5-86-apply-records-wrong-result.md) | Closed | `apply` recorded a failed write as applied, and an applied one as failed |
+| [V5-88](v5-88-javascript-claims-after-epoch-1.md) | Closed | the JavaScript gate refused its granted claim after the first epoch |
+| [V5-89](v5-89-archived-redaction-never-applies.md) | Closed | a redaction of many archived entries never applied |
+| [V5-96](v5-96-successor-answers-for-old-log.md) | Closed | a successor's answers counted for the old log |
+| [V5-97](v5-97-escalations-ignore-pin.md) | Closed | `escalations list` ignored the pin |
+| [V5-108](v5-108-s3-error-under-status-200.md) | Closed | an S3 error under status 200 counted as an empty listing |
+| [V5-112](v5-112-lookups-stop-commits.md) | Closed | one client's lookups stopped all commits |
+| [V5-113](v5-113-backlog-fills-disk.md) | Open | a backlog doubled the data on disk |
+| [V5-115](v5-115-unsealed-entries-never-arrive.md) | Closed | a returning validator never got the unsealed entries |
+| [V5-126](v5-126-mptcp-listener.md) | Closed | CI fails on a kernel with MPTCP |
+| [V5-127](v5-127-output-overwrites-key.md) | Closed | an output flag overwrote a private key |
+| [V5-128](v5-128-handover-beside-lost-evidence.md) | Closed | `member handover` reported a complete history beside lost evidence |
+| [V5-129](v5-129-team-overrides-denial.md) | Open | a team approved a change that operators had denied, and a path outside its scope |
+| [V5-130](v5-130-old-votes-and-split-lineages.md) | Open | old votes, a candidate without a veto, and split lineages |
+| [V5-131](v5-131-further-wrong-passes.md) | Open | eight further wrong passes |
+| [V5-132](v5-132-firewall-form-and-volume-holds.md) | Closed | a second /24 could be approved in another form, and a hold on a volume withdrew nothing |
+| [V5-133](v5-133-wildcard-and-configured-header.md) | Closed | The approval of one path forwarded another, and a configured header caused a resend |
+| [V5-134](v5-134-masked-hold-and-dropped-condition.md) | Open | A later record hid another source's hold, and `If-Match` was dropped |
+| [V5-136](v5-136-export-gap-and-unwritten-output.md) | Closed | a resumed export left a gap, and `audit` ignored a full output |
+| [V5-138](v5-138-approval-beside-revocation.md) | Closed | an approval passed after the revocation of its attestor in the same block |
+| [V5-139](v5-139-mcp-ignores-idempotency-header.md) | Closed | MCP calls ignored the header `Idempotency-Key` |
+| [V5-140](v5-140-map-iteration-changes-call-id.md) | Closed | A mapping that iterated over an object gave each retry another call ID |
+| [V5-141](v5-141-slow-recorder.md) | Open | a recorder's clock that was 1 s behind let both copies of some data be deleted |
+| [V5-142](v5-142-parallel-equal-calls.md) | Open | Parallel equal calls stay pending |
+| [V5-143](v5-143-javascript-gate-future-date.md) | Closed | the JavaScript gate passed an authorization from the future |
+| [V5-144](v5-144-fast-gateway-clock.md) | Open | A gateway's clock that is 5 s ahead refuses approved calls |
+| [V5-145](v5-145-gateway-trusts-its-clock.md) | Open | The gateway decides a call's state by its own clock |
+| [V5-146](v5-146-paused-process-holds-pin.md) | Closed | one paused process stopped every client that shared its pin |
+| [V5-147](v5-147-outage-consumes-approval.md) | Open | A short outage of an HTTP upstream server uses up an approval |
+| [V5-148](v5-148-conflicting-calls-refused.md) | Open | Concurrent conflicting calls get a final refusal |
+| [V5-149](v5-149-unknown-provisioner-connection.md) | Closed | a provisioner could run on a host that no plan showed |
+| [V5-150](v5-150-recover-after-missed-deletion.md) | Closed | `recover` wrote nothing if one of `t+1` stores had missed a deletion |
+| [V5-151](v5-151-recover-writes-redacted-item.md) | Closed | `recover` wrote an item that one of its stores recorded as redacted |
+| [V5-152](v5-152-recount-ignores-condition.md) | Open | `recount` blames the attestor of an obligation that does not apply |
+| [V5-153](v5-153-survey-keeps-outdated-report.md) | Closed | a waiting handover or change ignored a validator that failed meanwhile |
+| [V5-154](v5-154-conversion-with-unmounted-store.md) | Open | the conversion skipped the rationales of an unmounted object store |
+| [V5-155](v5-155-legal-hold-after-long-stop.md) | Open | retention deleted the ballots of a held entry that was pending during a long stop |
+| [V5-156](v5-156-explain-omits-refusal.md) | Open | `explain` omits some withdrawals by a refusal |
+| [V5-157](v5-157-backup-inside-an-arn.md) | Closed | two log groups that held each other's backup were both deleted |
+| [V5-158](v5-158-header-record-withdraws.md) | Closed | a header line in an approval withdrew another client's commit |
+| [V5-159](v5-159-hold-in-another-spelling.md) | Closed | a hold did not withdraw a commit of another spelling of its resource |
+| [V5-160](v5-160-explain-after-upgrade.md) | Closed | after the upgrade, `explain` omitted withdrawals by earlier refusals |
+| [V5-161](v5-161-read-only-role-refused.md) | Open | the revised access policy refused read-only roles |
+| [V5-163](v5-163-gradual-outage-escalates.md) | Closed | An outage with a gradual onset escalated valid proposals |
+| [V5-164](v5-164-three-brief-outages-escalate.md) | Open | Three outages of 1 s escalated a valid proposal |
+| [V5-165](v5-165-lost-mcp-session-completes-call.md) | Closed | After a lost MCP session, a call that never ran was `completed` |
+| [V5-166](v5-166-slow-mcp-handshake.md) | Closed | A remote MCP server with a slow handshake never got a write |
+| [V5-167](v5-167-unrelated-caller-matches-approver.md) | Closed | An unrelated caller matched the approver |
+| [V5-168](v5-168-stored-budget-below-one-member.md) | Open | after the upgrade, one stopped validator stopped all commits |
+| [V5-169](v5-169-second-deferred-group-blocked.md) | Closed | `apply` blocked the second of two groups that differ only in an inline rule |
+| [V5-170](v5-170-review-retries-final-refusal.md) | Closed | `review` retried an approval that the ledger had refused for good |
+| [V5-171](v5-171-recount-ignores-enforced-minimum.md) | Open | `recount` passed a commit that the enforced minimums would not give |
+| [V5-172](v5-172-cost-of-required-minimums.md) | Open | four tests, and that of a hanging model, miss their limits under the required minimums (open) |
+| [V5-180](v5-180-default-group-evades-restriction.md) | Open | `aws_default_security_group` rewrote a restricted group |
+| [V5-181](v5-181-import-logs-secret-name.md) | Open | an import with an update logged a secret name |
+| [V5-190](v5-190-old-client-releases-validator.md) | Closed | the client of 0.4 released a validator with an unfinished handover |
+| [V5-191](v5-191-second-replacement-never-finishes.md) | Closed | the second replacement of one index never finished its handover |
+| [V5-192](v5-192-backup-ignores-old-anchor.md) | Closed | a read-only validator ignored the deletions in its anchor of release 0.4 |
+| [V5-193](v5-193-second-recovery-hides-redaction.md) | Closed | a second run of `recover` was silent about a redaction that one store records |
+| [V5-198](v5-198-rationales-after-quorum-loss.md) | Open | Rationales stay undispersed after a brief loss of the quorum |
+| [V5-199](v5-199-repaired-hole-needs-restart.md) | Open | Intact blocks above a repaired hole are ignored until another restart |
+| [V5-200](v5-200-backup-with-extra-slash.md) | Open | A backup inside the deleted resource commits with a fourth slash |
+
 ## The open bugs of release 0.3
 
 Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with several parts has the state of its worst part.
@@ -21,7 +182,7 @@ Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with
 | N74 | Fixed | A validator whose window overflows stops following the log, unless the quorum needs it ([decision](../decisions/admission.md)) | `TestSmallHotWindowIsKeptWhileLargerOnesAdmitProposals` |
 | P23 | Open | Not reproduced | None |
 | MB2 | Open | Extending the leader timeout here would break the 10 s in a run that looks the same at first. Nothing shows that the runs stay alike forever | Expected failure |
-| N107 | Open | The change is refused with a clear cause, as before. That is no limit, because another coding could avoid it | `TestFourValidatorsThatTolerateALiarCannotReplaceOne` |
+| N107 | Open | The change is refused with a clear cause, as before. That is no limit, because another coding could avoid it | `TestFourValidatorsThatTolerateALiarCanReplaceOne` |
 | P1 | Partly fixed | A rationale is durable 2 s after its vote, and can be lost before. A liar's rationales have a budget ([decision](../decisions/rationale-bundles.md)) | `TestUnsealedRationaleSurvivesTheLossOfItsAuthor`, `TestLiarStoresNoMoreThanItsBudgetOfRationales` |
 | N14 | Refusal | The refusal of an expired entry first advances `first_retained_index` | `TestFirstRetainedIndexPassesARefusedEntryAtOnceUnlessItIsUnexpired` |
 | CJ5, CM3, R10 | Partly fixed | A call outlives its connection and its validator, if the agent resumes calls ([decision](../decisions/provider-failures.md)) | `TestCallLeavesAStalledConnectionWithoutASecondDraw`, `TestCallSurvivesALostConnectionAndARestartOfTheValidator` |
@@ -35,7 +196,7 @@ Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with
 | P13 | Limit | An offline gate cannot know of a later epoch | `TestRetiredKeysPassAnOfflineGateOnlyUntilItLearnsTheLaterEpoch` |
 | CA9 | Limit | The search times out, and never counts as complete | `TestSearchWithOnlyFHonestValidatorsEndsWithATimeoutAndNotAsComplete` |
 | P6 | Limit | A withheld vote looks like a slow one | `TestWithheldVotesDelayTheEntryOfACanaryByHalfTheJudgeTimeout` |
-| P22 | Limit | A hanging model looks like a slow one ([decision](../decisions/signed-waivers.md)) | `TestLineageWithAHangingModelThrottlesTheClusterUntilOperatorsWaiveIt` |
+| P22 | Limit | A hanging model looks like a slow one ([decision](../decisions/signed-waivers.md)) | `TestLineageWithAHangingModelStopsCommitsUntilOperatorsWaiveIt` |
 | W1 | Limit | The absent validators could still commit the proposal | `TestProposalThatOnlyAbsentValidatorsCanCommitWaitsUntilItsDeadline` |
 | P9 | Limit | Operators can now resolve and label such entries. The offline gate still accepts them at their dates ([decision](../decisions/old-dates-and-backups.md)) | `TestOfflineGateAcceptsACommitFromDuringAJumpOnlyAtItsDate` |
 | OA8 | Limit | A backup cannot tell a later redaction from an invented one ([decision](../decisions/old-dates-and-backups.md)) | `TestBackupWithoutItsAnchorAppliesOnlyRedactionsThatMoreThanFPeersRecord` |

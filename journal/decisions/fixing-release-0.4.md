@@ -1,0 +1,33 @@
+# Lessons from fixing the bugs of release 0.4
+
+Several models fixed the bugs by cause, each in its own packages. A model that had not written a fix then tried to break it on real processes, and judged each existing test that the fix had changed.
+
+## Pinning release 0.4
+
+Saved clusters with both stops hold archived entries, an applied, a failed and an open claim, a restriction, an observed domain and pending proposals. The ledger's own tests gave 225 recorded histories of at most 48 KiB.
+The 207 that replay on 0.4 itself are kept. Raising the version changed every block's hash, which alone failed [one test of the simulator](../bugs/l39-goodput-without-margin.md).
+
+## What the second models found
+
+Every group of fixes gave finds, and nearly every group had a regression. The repairs of those regressions had further ones. The patterns were:
+
+| Pattern | Example |
+|---|---|
+| A fix that keeps data fills the disk, and one that bounds the disk pins data | L3 gave V5-162, and V5-113 gave V5-194 |
+| A classifier that is widened for one case captures its neighbor, and narrowing it opens the first again | V5-35 gave V5-158, whose repair gave V5-195. L12 and V5-167 did the same |
+| A stricter rule turns a tolerated failure into a final one | V5-19 gave V5-163 and V5-164, whose repair gave V5-196 |
+| An old client reads an absent field as success | V5-190 |
+| A rule for new data is applied to stored data | V5-160, V5-168, V5-192 |
+
+The authors' own scripts and controls passed in each of these cases. So a fix that no second model has attacked should count as untested.
+
+## Tests
+
+- The first fix of L24 loosened five tests, because its higher minimums cost judge calls and goodput. The check found that, and the old limits are back as expected failures (V5-172, V5-173).
+- The digests of the shipped policies seed the simulator's measured profiles. Each edit of a policy therefore moved some lineage's minimum between 2 and 3, and broke a test that assumed one of them.
+- A script that accepts any error can pass for the wrong reason. One did, while the command under test [failed before it began](../bugs/v5-24-drift-tests-that-cannot-fail.md).
+- Four failures appeared only when all tests ran on the merged code, although each author had run the affected packages.
+
+## Adapted scripts
+
+Some right fixes refuse the setup of a reproduction script, such as a standing approval without identities. [One patch](../measurements/reproductions-0.5.patch) has all differences from the scripts as they were written for release 0.4.
