@@ -1,4 +1,4 @@
-# Late responses to pulls kept a slow link full
+# V5-201: Late responses to pulls kept a slow link full
 
 Found by CI: `TestBacklogOfAdmittedProposalsDoesNotEscalate/slow_links` failed from ccfda64e on.
 
