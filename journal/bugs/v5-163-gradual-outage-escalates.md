@@ -12,3 +12,5 @@
 
 **Cost.** An error on a case keeps its slot for that time, causes up to ten probes a second, and is not yet stored, so a validator's restart then repeats the call.
 Release 0.4 repeated an error after any later outage. That gave uncounted draws to a judge that fails instead of rejecting, which is worse than an escalation.
+
+**Still seen once.** On saturated CPUs and with the fix, the script escalated 1 of 30 valid proposals. It stays as an expected failure that depends on timing.
