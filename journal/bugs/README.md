@@ -88,7 +88,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-67](v5-67-withdrawn-oidc-key-stays-valid.md) | Closed | A key that the issuer had withdrawn stayed valid |
 | [V5-69](v5-69-mcp-failure-affects-other-calls.md) | Closed | One MCP call's failure blocked the others, or made them `unknown` |
 | [V5-70](v5-70-paused-mcp-server-defeats-timeout.md) | Closed | A paused MCP server made calls hang past their timeout |
-| [V5-72](v5-72-dead-connections.md) | Closed | After a dead connection or child process, every call is unknown |
+| [V5-72](v5-72-dead-connections.md) | Open | After a dead connection or child process, every call is unknown |
 | [V5-76](v5-76-gateway-and-walkthrough-domain.md) | Closed | The gateway cannot use the walkthrough's domain |
 | [V5-77](v5-77-replica-destroyed.md) | Closed | a table's deletion destroyed its replica under a legal hold |
 | [V5-78](v5-78-unknown-value-evades-restriction.md) | Closed | an unknown value or a new object evaded a restriction |
@@ -141,7 +141,8 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-159](v5-159-hold-in-another-spelling.md) | Closed | a hold did not withdraw a commit of another spelling of its resource |
 | [V5-160](v5-160-explain-after-upgrade.md) | Closed | after the upgrade, `explain` omitted withdrawals by earlier refusals |
 | [V5-161](v5-161-read-only-role-refused.md) | Open | the revised access policy refused read-only roles |
-| [V5-163](v5-163-gradual-outage-escalates.md) | Closed | An outage with a gradual onset escalated valid proposals |
+| [V5-162](v5-162-outage-after-shrink-fills-disk.md) | Closed | An outage of object stores after a shrink fills the disk for good |
+| [V5-163](v5-163-gradual-outage-escalates.md) | Open | An outage with a gradual onset escalated valid proposals |
 | [V5-164](v5-164-three-brief-outages-escalate.md) | Open | Three outages of 1 s escalated a valid proposal |
 | [V5-165](v5-165-lost-mcp-session-completes-call.md) | Closed | After a lost MCP session, a call that never ran was `completed` |
 | [V5-166](v5-166-slow-mcp-handshake.md) | Closed | A remote MCP server with a slow handshake never got a write |
@@ -151,15 +152,24 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-170](v5-170-review-retries-final-refusal.md) | Closed | `review` retried an approval that the ledger had refused for good |
 | [V5-171](v5-171-recount-ignores-enforced-minimum.md) | Open | `recount` passed a commit that the enforced minimums would not give |
 | [V5-172](v5-172-cost-of-required-minimums.md) | Open | four tests, and that of a hanging model, miss their limits under the required minimums (open) |
+| [V5-173](v5-173-hanging-lineage-admits-proposals.md) | Open | Proposals are admitted while a lineage of two hangs |
 | [V5-180](v5-180-default-group-evades-restriction.md) | Open | `aws_default_security_group` rewrote a restricted group |
 | [V5-181](v5-181-import-logs-secret-name.md) | Open | an import with an update logged a secret name |
 | [V5-190](v5-190-old-client-releases-validator.md) | Closed | the client of 0.4 released a validator with an unfinished handover |
 | [V5-191](v5-191-second-replacement-never-finishes.md) | Closed | the second replacement of one index never finished its handover |
 | [V5-192](v5-192-backup-ignores-old-anchor.md) | Closed | a read-only validator ignored the deletions in its anchor of release 0.4 |
 | [V5-193](v5-193-second-recovery-hides-redaction.md) | Closed | a second run of `recover` was silent about a redaction that one store records |
+| [V5-194](v5-194-waiting-backlog-stops-eviction.md) | Open | the backlog of a waiting domain stopped all other domains |
+| [V5-195](v5-195-hold-record-taken-for-header.md) | Closed | A hold record without its resource was taken for a header |
+| [V5-196](v5-196-case-error-occupies-judge-slot.md) | Closed | An error on a case occupied a judge slot for 5 s |
+| [V5-197](v5-197-unanswered-mcp-handshake.md) | Closed | One unanswered `initialize` blocked all writes to an MCP server |
 | [V5-198](v5-198-rationales-after-quorum-loss.md) | Open | Rationales stay undispersed after a brief loss of the quorum |
 | [V5-199](v5-199-repaired-hole-needs-restart.md) | Open | Intact blocks above a repaired hole are ignored until another restart |
 | [V5-200](v5-200-backup-with-extra-slash.md) | Open | A backup inside the deleted resource commits with a fourth slash |
+| [V5-201](v5-201-late-pull-responses.md) | Closed | Late responses to pulls kept a slow link full |
+| [V5-202](v5-202-forced-replacement-hides-departure.md) | Open | After a forced second replacement, `member handover` omits an unfinished departure |
+| [V5-203](v5-203-upgrade-blocks-changes.md) | Open | After the upgrade, a change is refused if the last epoch of release 0.4 removed a validator |
+| [V5-204](v5-204-kept-name-logs-secret.md) | Open | An update logs a secret name that the block no longer configures |
 
 ## The open bugs of release 0.3
 
