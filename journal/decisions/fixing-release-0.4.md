@@ -26,7 +26,7 @@ The authors' own scripts and controls passed in each of these cases. So a fix th
 - The first fix of L24 loosened five tests, because its higher minimums cost judge calls and goodput. The check found that, and the old limits are back as expected failures (V5-172, V5-173).
 - The digests of the shipped policies seed the simulator's measured profiles. Each edit of a policy therefore moved some lineage's minimum between 2 and 3, and broke a test that assumed one of them.
 - A script that accepts any error can pass for the wrong reason. One did, while the command under test [failed before it began](../bugs/v5-24-drift-tests-that-cannot-fail.md).
-- Four failures appeared only when all tests ran on the merged code, although each author had run the affected packages.
+- Five tests failed and two mutants survived only when everything ran on the merged code. One mutant patched a guard that had moved, and the test of the other used a resource type that is no longer exempt.
 
 ## Adapted scripts
 

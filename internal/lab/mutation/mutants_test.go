@@ -159,7 +159,7 @@ var mutants = []mutant{
 	},
 	{
 		"only a verified object gives a fingerprint",
-		[]patch{{"internal/store/archive/repair/verifier.go", "getHeld()", "getPresent()"}},
+		[]patch{{"internal/store/archive/repair/verifier.go", "err == nil && !c.verifier.isInherited(segment)", "err == nil && segment != nil"}},
 		"./internal/store/archive", "TestCollusionVerifiesNoForgedObject", "counts as verified with lying predecessors",
 	},
 	{
