@@ -9,3 +9,6 @@
 **State.** Open, and a regression. `--abandon-rationales` lets the change pass. The wait stays, because without it a change lost a departed validator's rationales.
 
 **Test.** `operations/upgrade-blocks-changes-after-finished-handover` in `internal/knownbug/scripts`, as an expected failure.
+
+**The signed upgrade of a version 1 log** was refused in the same way, which `TestUpgrade` showed. That log admits no proposal until then, so this one change no longer waits, as in release 0.4.
+It can therefore still cut off a validator that departed under release 0.1 with rationales of its own. Exempting every epoch that began before version 5 would have closed this bug, and opened that loss for all upgraded logs.

@@ -93,7 +93,8 @@ func checkMembershipChange(ctx context.Context, app *console.Application, cluste
 	if err := cluster.ReportUntilSafeToChange(ctx, current, next, printCause); err != nil {
 		return &console.ExitError{Code: console.ExitFailure, Err: fmt.Errorf("nothing was submitted; change fewer validators at a time, wait, or add --force: %w", err)}
 	}
-	if abandonsRationales {
+	// A log of version 1 admits no proposal before its signed upgrade, and its release has recorded no handover.
+	if abandonsRationales || next.GetProtocolVersion() > current.GetProtocolVersion() {
 		return nil
 	}
 	if err := cluster.ReportUntilDeparturesFinish(ctx, current.GetEpoch(), printCause); err != nil {
