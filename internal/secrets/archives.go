@@ -16,6 +16,8 @@ import (
 const (
 	// maxDecompressedBytes bounds a member together with those that enclose it, and thus the memory of a scan.
 	maxDecompressedBytes = 16 << 20
+	// inputBufferBytes is small, because each magic number that occurs by chance fills the buffer.
+	inputBufferBytes = 256
 	// maxLookaheadBytes bounds what a decoder reads after the end of a stream, as the header of the next one.
 	maxLookaheadBytes = 16
 	// maxEncodedZstdBytes is the offset in decoded data without text up to which a header proves a zstd stream. It has only about 37 fixed bits, so large random data can contain one.
@@ -32,14 +34,23 @@ func (s *Scanner) scanMembers(content []byte, depth int) error {
 	if hasUnsupportedPrefix(content) || depth == 0 && hasAnyPrefix(content, compressMagic) {
 		return errUnsupportedFormat
 	}
-	if isTar(content) {
-		if isComplete, err := s.scanTar(bytes.NewReader(content), depth); isComplete || err != nil {
+	for isTar(content) { // Data can follow an archive.
+		source := bytes.NewReader(content)
+		isComplete, err := s.scanTar(source, depth)
+		if err != nil {
 			return err
 		}
+		if !isComplete {
+			break
+		}
+		content = bytes.TrimLeft(content[len(content)-source.Len():], "\x00")
 	}
 	if bytes.Contains(content, []byte(zipMagic)) {
 		if archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content))); err == nil {
-			return s.scanZip(archive, depth)
+			if err := s.scanZip(archive, depth); err != nil {
+				return err
+			}
+			return s.scanOutsideZipMembers(content, archive, depth)
 		}
 	}
 	if err := s.scanEmbeddedStreams(content, len(content), depth); err != nil || depth > 0 {
@@ -106,25 +117,47 @@ func (s *Scanner) scanZip(archive *zip.Reader, depth int) error {
 	return nil
 }
 
-// scanStreams reports a stream that it cannot decode only at the start of content. Elsewhere a magic number occurs by chance.
+// scanOutsideZipMembers scans the streams before, between and after the members of archive, such as those of another archive.
+func (s *Scanner) scanOutsideZipMembers(content []byte, archive *zip.Reader, depth int) error {
+	members := []byteRange{{len(content), len(content)}}
+	for _, file := range archive.File {
+		if offset, err := file.DataOffset(); err == nil && 0 <= offset && offset < int64(len(content)) {
+			members = append(members, byteRange{int(offset), int(offset) + int(min(file.CompressedSize64, uint64(len(content))))})
+		}
+	}
+	slices.SortFunc(members, func(a, b byteRange) int { return a.start - b.start })
+	start := 0
+	for _, member := range members {
+		if start < member.start {
+			if err := s.scanEmbeddedStreams(content[start:member.start], member.start-start, depth); err != nil {
+				return err
+			}
+		}
+		start = max(start, member.end)
+	}
+	return nil
+}
+
+// scanStreams reports a stream that it cannot decode at the start of content, or if it has a valid header. Elsewhere a magic number occurs by chance.
 func (s *Scanner) scanStreams(content []byte, format compressionFormat, depth int) error {
 	for rest := content; ; rest = rest[1:] {
-		offset := bytes.Index(rest, []byte(format.magic))
+		offset := format.findMagic(rest)
 		if offset < 0 {
 			return nil
 		}
-		if err := s.addWork(decoderBytes); err != nil {
+		if err := s.addWork(format.openWorkBytes); err != nil {
 			return err
 		}
 		rest = rest[offset:]
 		input := s.newMeteredReader(bytes.NewReader(rest))
-		source, output := bufio.NewReader(input), s.newMeteredReader(nil)
+		source, output := bufio.NewReaderSize(input, inputBufferBytes), s.newMeteredReader(nil)
 		if output.source, output.err = format.openReader(source); output.err == nil {
 			if err := s.scanMember(output, depth); err != nil {
 				return err
 			}
 			releaseReader(output.source)
-		} else if _, isFinding := errors.AsType[*Finding](output.err); isFinding || len(rest) == len(content) && errors.Is(output.err, errUnscannable) {
+		} else if _, isFinding := errors.AsType[*Finding](output.err); isFinding || errors.Is(output.err, errUnsupportedFormat) ||
+			len(rest) == len(content) && errors.Is(output.err, errUnscannable) {
 			return output.err
 		}
 		isCompleteGzip := output.byteCount > 0 && errors.Is(output.err, gzip.ErrHeader)
@@ -145,7 +178,7 @@ func (s *Scanner) scanMember(member *meteredReader, depth int) error {
 	case depth < maxEncodingDepth:
 		return s.scanFile(content, depth+1)
 	case len(content) >= minTextLength:
-		return fmt.Errorf("%w: it is nested more than %d levels deep", errUnscannable, maxEncodingDepth)
+		return errDeepNesting
 	}
 	return nil
 }

@@ -1,6 +1,9 @@
 package secrets
 
-import "encoding/ascii85"
+import (
+	"bytes"
+	"encoding/ascii85"
+)
 
 const (
 	ascii85GroupLength = 5
@@ -10,7 +13,14 @@ const (
 	minAscii85Length = minTextLength / 4 * ascii85GroupLength
 )
 
-var ascii85Alphabet = newAlphabet("!\"#$%&'()*+,-./" + digits + ":;<=>?@" + upperCaseLetters + "[\\]^_`abcdefghijklmnopqrstu")
+const ascii85Symbols = "!\"#$%&'()*+,-./" + digits + ":;<=>?@" + upperCaseLetters + "[\\]^_`abcdefghijklmnopqrstu"
+
+// ascii85GroupAlphabet adds the abbreviation of four zero bytes, which counts toward the width of a line.
+var ascii85Alphabet, ascii85GroupAlphabet = newAlphabet(ascii85Symbols), newAlphabet(ascii85Symbols + "z")
+
+func appendAscii85(decoded, run []byte) ([]byte, error) {
+	return append(decoded, decodeAscii85Groups(bytes.ReplaceAll(run, []byte("z"), []byte("!!!!!")))...), nil
+}
 
 // decodeAscii85 yields the archives and texts in Ascii85. Compact JSON consists of its symbols, so a run is only sampled for text.
 func decodeAscii85(text *indexedText, yield func(int, []byte) bool) {

@@ -2,6 +2,7 @@ package secrets
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"iter"
 	"slices"
@@ -21,6 +22,27 @@ func decodeHexDumps(text *indexedText, yield func(int, []byte) bool) {
 		}
 		return findHexGroups(line, previousGroupBytes)
 	})
+}
+
+// decodeOctalDumps reads the output of od without options, od -b and hexdump -o.
+func decodeOctalDumps(text *indexedText, yield func(int, []byte) bool) {
+	decodeDumps(text.bytes, yield, findOctalGroups)
+}
+
+// findOctalGroups decodes the fields of 3, 6 or 11 octal digits that end line.
+func findOctalGroups(line []byte, _ int) (data []byte, groupBytes int) {
+	groupBytesByWidth := [...]int{3: 1, 6: 2, 11: 4}
+	for line = bytes.TrimSpace(line); ; {
+		start := octalAlphabet.findStart(line, len(line))
+		width := len(line) - start
+		if start == 0 || line[start-1] != ' ' || width >= len(groupBytesByWidth) || groupBytesByWidth[width] == 0 || groupBytes > 0 && groupBytesByWidth[width] != groupBytes {
+			slices.Reverse(data)
+			return data, groupBytes
+		}
+		value, _ := strconv.ParseUint(string(line[start:]), 8, 64)
+		groupBytes, line = groupBytesByWidth[width], bytes.TrimRight(line[:start], " ")
+		data = append(data, binary.BigEndian.AppendUint64(nil, value)[8-groupBytes:]...)
+	}
 }
 
 // decodeCharacterDumps reads the output of od -c and hexdump -c.

@@ -59,6 +59,8 @@ var (
 	base32Alphabet                     = newAlphabet(upperCaseLetters + "234567")
 	lowerCaseBase32Alphabet            = newAlphabet(lowerCaseBase32)
 	decimalListAlphabet                = newAlphabet(digits + ", \r\n")
+	octalAlphabet                      = newAlphabet("01234567")
+	printableAlphabet                  = newAlphabet(alphanumerics + " !\"#$%&'()*+,-./:;<=>?@[\\]^_`{|}~\t\r\n")
 	formValueAlphabet                  = newAlphabet(alphanumerics + "%+*-._~:=&@$")
 )
 
@@ -66,18 +68,27 @@ var (
 // The next part may overwrite the content.
 type decoder func(text *indexedText, yield func(offset int, decoded []byte) bool)
 
+var (
+	base64Encoding          = runEncoding{base64Alphabet, "", 4, base64.RawStdEncoding.AppendDecode}
+	base64URLEncoding       = runEncoding{base64URLAlphabet, "-_", 4, base64.RawURLEncoding.AppendDecode}
+	base32Encoding          = runEncoding{base32Alphabet, upperCaseLetters, 8, base32.StdEncoding.WithPadding(base32.NoPadding).AppendDecode}
+	lowerCaseBase32Encoding = runEncoding{lowerCaseBase32Alphabet, lowerCaseBase32[:len(upperCaseLetters)], 8, base32.NewEncoding(lowerCaseBase32).WithPadding(base32.NoPadding).AppendDecode}
+	hexEncoding             = runEncoding{hexAlphabet, "", 2, hex.AppendDecode}
+	ascii85Encoding         = runEncoding{ascii85GroupAlphabet, rareAscii85Symbols, ascii85GroupLength, appendAscii85}
+)
+
 var decoders = []decoder{
-	runEncoding{base64Alphabet, "", 4, base64.RawStdEncoding.AppendDecode}.decodeRuns,
-	runEncoding{base64URLAlphabet, "-_", 4, base64.RawURLEncoding.AppendDecode}.decodeRuns,
-	runEncoding{base32Alphabet, "", 1, base32.StdEncoding.WithPadding(base32.NoPadding).AppendDecode}.decodeRuns,
-	runEncoding{lowerCaseBase32Alphabet, "", 1, base32.NewEncoding(lowerCaseBase32).WithPadding(base32.NoPadding).AppendDecode}.decodeRuns,
-	runEncoding{hexAlphabet, "", 2, hex.AppendDecode}.decodeRuns,
+	base64Encoding.decodeRuns, base64URLEncoding.decodeRuns, base32Encoding.decodeRuns, lowerCaseBase32Encoding.decodeRuns, hexEncoding.decodeRuns,
 	runEncoding{decimalListAlphabet, digits, 1, appendDecimalBytes}.decodeRuns,
 	runEncoding{formValueAlphabet, "%", 1, appendFormValue}.decodeRuns,
 	decodeAscii85,
 	decodeHexDumps,
 	decodeCharacterDumps,
+	decodeOctalDumps,
 	decodeQuotedPrintable,
+	decodeBinaryEscapes,
+	base64Encoding.decodeGroups, base64URLEncoding.decodeGroups, base32Encoding.decodeGroups, lowerCaseBase32Encoding.decodeGroups, hexEncoding.decodeGroups,
+	ascii85Encoding.decodeGroups,
 }
 
 // runEncoding is an encoding whose output is a run of the symbols of one alphabet.
@@ -91,21 +102,30 @@ type runEncoding struct {
 }
 
 func (e runEncoding) decodeRuns(text *indexedText, yield func(int, []byte) bool) {
-	text.visitRuns(e.alphabet, func(offset int, run []byte) bool {
-		if e.requiredSymbols != "" && !containsAnyByte(run, e.requiredSymbols) {
-			return true
-		}
-		// Digests are frequent, and 32 symbols of base64 are all hexadecimal with a probability below 2^-49.
-		if e.alphabet == base64Alphabet && hexAlphabet.findEnd(run, text.findEnd(hexAlphabet, offset)-offset) == len(run) {
-			return true
-		}
-		for alignment := range e.alignmentCount {
-			if text.decoded, _ = e.appendDecoded(text.decoded[:0], run[alignment:]); !yield(offset, text.decoded) { // A truncated run gives its prefix.
-				return false
-			}
-		}
+	text.visitRuns(e.alphabet, func(offset int, run []byte) bool { return e.decodeRun(text, offset, run, yield) })
+}
+
+func (e runEncoding) decodeGroups(text *indexedText, yield func(int, []byte) bool) {
+	if e.hasRequiredSymbol(text.bytes) {
+		text.visitGroupedRuns(e.alphabet, func(offset int, run []byte) bool { return e.decodeRun(text, offset, run, yield) })
+	}
+}
+
+func (e runEncoding) hasRequiredSymbol(text []byte) bool {
+	return e.requiredSymbols == "" || containsAnyByte(text, e.requiredSymbols)
+}
+
+func (e runEncoding) decodeRun(text *indexedText, offset int, run []byte, yield func(int, []byte) bool) bool {
+	// Digests are frequent, and 32 symbols of base64 are all hexadecimal with a probability below 2^-49.
+	if !e.hasRequiredSymbol(run) || e.alphabet == base64Alphabet && hexAlphabet.findEnd(run, 0) == len(run) {
 		return true
-	})
+	}
+	for alignment := range e.alignmentCount {
+		if text.decoded, _ = e.appendDecoded(text.decoded[:0], run[alignment:]); !yield(offset, text.decoded) { // A truncated run gives its prefix.
+			return false
+		}
+	}
+	return true
 }
 
 // containsAnyByte is bytes.ContainsAny with vector instructions.
@@ -184,7 +204,7 @@ func decodeQuotedPrintable(text *indexedText, yield func(int, []byte) bool) {
 // textSteps holds for each byte a mask and an increment of the length of a text. Branches on random data are mispredicted.
 var textSteps = func() (steps [256]struct{ mask, increment uint8 }) {
 	for character := range steps {
-		if ' ' <= character && character <= '~' || character == '\n' || character == '\r' || character == '\t' {
+		if printableAlphabet[character] {
 			steps[character].mask, steps[character].increment = 0xff, 1
 		}
 	}

@@ -5,9 +5,67 @@ import (
 	"html"
 	"regexp"
 	"strconv"
+	"strings"
+	"unicode/utf8"
 )
 
-var colorSequence = regexp.MustCompile("\x1b\\[[0-9;]*m")
+// colorSequence matches a terminal's control sequences and its selection of a character set.
+var colorSequence = regexp.MustCompile(`\x1b(?:\[[0-?]*[ -/]*[@-~]|\(B)`)
+
+// decodeBinaryEscapes yields each line in which an escape stands for a byte outside ASCII, such as a compressed body in a log.
+// unescapeInPlace keeps those escapes, and changes line feeds.
+func decodeBinaryEscapes(text *indexedText, yield func(int, []byte) bool) {
+	for _, marker := range []byte(`\%`) {
+		offset := 0
+		for line := range bytes.Lines(text.bytes) {
+			if hasBinaryEscape(line, marker) {
+				if text.decoded = appendUnescapedBytes(text.decoded[:0], line, marker); !yield(offset, text.decoded) {
+					return
+				}
+			}
+			offset += len(line)
+		}
+	}
+}
+
+func hasBinaryEscape(line []byte, marker byte) bool {
+	for offset := bytes.IndexByte(line, marker); offset >= 0; offset = bytes.IndexByte(line, marker) {
+		value, isRune, length := parseEscape(line[offset:])
+		if value >= utf8.RuneSelf && !isRune {
+			return true
+		}
+		line = line[offset+length:]
+	}
+	return false
+}
+
+func appendUnescapedBytes(decoded, line []byte, marker byte) []byte {
+	for offset := bytes.IndexByte(line, marker); offset >= 0; offset = bytes.IndexByte(line, marker) {
+		value, isRune, length := parseEscape(line[offset:])
+		if decoded = append(decoded, line[:offset]...); isRune {
+			decoded = utf8.AppendRune(decoded, value)
+		} else {
+			decoded = append(decoded, byte(value))
+		}
+		line = line[offset+length:]
+	}
+	return append(decoded, line...)
+}
+
+// parseEscape reads the escape of a URL, or of a string literal of C, Go or Python, that begins text. An invalid one stands for its first byte.
+func parseEscape(text []byte) (value rune, isRune bool, length int) {
+	escape := string(text[:min(len(text), len(`\U0010ffff`))])
+	if escape[0] == '%' && len(escape) > 2 {
+		if code, err := strconv.ParseUint(escape[1:3], 16, 8); err == nil {
+			return rune(code), false, 3
+		}
+	} else if strings.HasPrefix(escape, `\'`) {
+		return '\'', false, 2
+	} else if value, isRune, rest, err := strconv.UnquoteChar(escape, '"'); err == nil {
+		return value, isRune, len(escape) - len(rest)
+	}
+	return rune(text[0]), false, 1
+}
 
 func mayHaveEscapes(text []byte) bool { return containsAnyByte(text, "\\%&\x1b") }
 

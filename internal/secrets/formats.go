@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode/utf8"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -25,29 +26,59 @@ const (
 	// compressMagic is so short that it counts by itself only at the start of an item.
 	compressMagic     = "\x1f\x9d\x90"
 	zipEncryptionFlag = 1
+	maxZipVersion     = 63
 	savedPlanFileName = "tfplan"
-	// decoderBytes is the work that opening a stream counts as: the size of DEFLATE's window.
-	decoderBytes = 1 << 15
+	// decoderBytes is the size of DEFLATE's window, which a pooled decoder does not allocate.
+	decoderBytes, pooledDecoderBytes = 1 << 15, 1 << 10
 )
 
 var (
 	errUnscannable       = errors.New("archive cannot be scanned for secrets")
 	errUnsupportedFormat = fmt.Errorf("%w: its format or encryption is not supported; submit it uncompressed, or as gzip or zip", errUnscannable)
 	errLargeExpansion    = fmt.Errorf("%w: it expands to more than %d bytes", errUnscannable, maxDecompressedBytes)
+	errDeepNesting       = fmt.Errorf("%w: it is nested more than %d levels deep", errUnscannable, maxEncodingDepth)
 	errInvalidHeader     = errors.New("invalid header")
 )
 
 // compressionFormat is a container of DEFLATE, the only algorithm that the scan decodes. The decoders of others
 // allocate the dictionary that a header states, so a few bytes could cost many megabytes.
 type compressionFormat struct {
-	magic      string
+	// magics has one magic number, or the two-byte headers of zlib.
+	magics     []string
 	openReader func(source io.Reader) (io.Reader, error)
+	// openWorkBytes is the work that opening a stream counts as.
+	openWorkBytes int
+}
+
+// findMagic returns the offset of the first magic number in content, or -1.
+func (f compressionFormat) findMagic(content []byte) int {
+	if len(f.magics) == 1 {
+		return bytes.Index(content, []byte(f.magics[0]))
+	}
+	for offset := range len(content) - 1 {
+		if isZlibHeader(binary.BigEndian.Uint16(content[offset:])) {
+			return offset
+		}
+	}
+	return -1
+}
+
+// isZlibHeader requires DEFLATE with a window of at most 32 KiB, no preset dictionary, and the header's checksum (RFC 1950).
+func isZlibHeader(header uint16) bool { return header&0x8f20 == 0x0800 && header%31 == 0 }
+
+func listZlibHeaders() (headers []string) {
+	for header := range uint16(math.MaxUint16) {
+		if isZlibHeader(header) {
+			headers = append(headers, string(binary.BigEndian.AppendUint16(nil, header)))
+		}
+	}
+	return headers
 }
 
 var compressionFormats = []compressionFormat{
-	{"\x1f\x8b\x08", func(source io.Reader) (io.Reader, error) { return gzip.NewReader(source) }},
-	{zipMagic, openZipMember},
-	{"x\x01", openZlib}, {"x\x5e", openZlib}, {"x\x9c", openZlib}, {"x\xda", openZlib},
+	{[]string{"\x1f\x8b\x08"}, func(source io.Reader) (io.Reader, error) { return gzip.NewReader(source) }, decoderBytes},
+	{[]string{zipMagic}, openZipMember, decoderBytes},
+	{listZlibHeaders(), openZlib, pooledDecoderBytes},
 }
 
 // refusedFormat is refused anywhere in an item.
@@ -178,7 +209,9 @@ var archiveFirstBytes, magicPairs = func() (*alphabet, *[1 << 16]bool) {
 		pairs[binary.LittleEndian.Uint16([]byte(magic[min(findRareOffset(magic), len(magic)-2):]))] = true
 	}
 	for _, format := range compressionFormats {
-		addMagic(format.magic)
+		for _, magic := range format.magics {
+			addMagic(magic)
+		}
 	}
 	for _, format := range refusedFormats {
 		addMagic(format.magic)
@@ -199,10 +232,10 @@ func mayHaveMagic(content []byte) bool {
 
 func hasArchivePrefix(content []byte) bool {
 	return len(content) > 0 && archiveFirstBytes[content[0]] && (hasUnsupportedPrefix(content) ||
-		slices.ContainsFunc(compressionFormats, func(format compressionFormat) bool { return bytes.HasPrefix(content, []byte(format.magic)) }))
+		slices.ContainsFunc(compressionFormats, func(format compressionFormat) bool { return hasAnyPrefix(content, format.magics...) }))
 }
 
-// zlibReaders holds readers of 40 KB. One digest in 500 contains a magic number of zlib.
+// zlibReaders holds readers of 40 KB. One digest in 70 contains a magic number of zlib.
 var zlibReaders sync.Pool
 
 // zlibReader marks a result of openZlib, because a raw DEFLATE reader implements zlib.Resetter too.
@@ -230,8 +263,8 @@ func releaseReader(reader io.Reader) {
 // openZipMember reads a local file header, because archive/zip needs the directory that a truncated archive lacks.
 func openZipMember(source io.Reader) (io.Reader, error) {
 	var header struct {
-		_                       [6]byte
-		Flags, Method           uint16
+		_                       [4]byte
+		Version, Flags, Method  uint16
 		_                       [16]byte
 		NameLength, ExtraLength uint16
 	}
@@ -245,6 +278,9 @@ func openZipMember(source io.Reader) (io.Reader, error) {
 	case string(fields[:header.NameLength]) == savedPlanFileName:
 		return nil, &Finding{Line: 1, Description: planDescription}
 	case header.Flags&zipEncryptionFlag != 0 || header.Method != zip.Store && header.Method != zip.Deflate:
+		if header.Version > maxZipVersion || header.NameLength == 0 || !utf8.Valid(fields[:header.NameLength]) {
+			return nil, errUnscannable
+		}
 		return nil, errUnsupportedFormat
 	case header.Method == zip.Store: // The scan of the enclosing file covers it.
 		return bytes.NewReader(nil), nil

@@ -1,32 +1,138 @@
 package secrets
 
 import (
-	"errors"
+	"archive/zip"
+	"bytes"
+	"encoding/ascii85"
+	"encoding/base32"
+	"encoding/base64"
+	"encoding/hex"
 	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
-func TestSecretIsFoundInShortBase64LinesAndOctalDumps(t *testing.T) {
-	settings := "GITHUB_TOKEN=" + generateToken("ghp_", alphanumerics, 36) + "\n"
-	if ScanContent([]byte(settings)) == nil {
-		t.Fatal("the scan misses the token in clear text")
-	}
-	var octalDump string // The format is that of od without options.
-	for offset := 0; offset+1 < len(settings); offset += 2 {
-		if offset%16 == 0 {
-			octalDump += fmt.Sprintf("\n%07o", offset)
+// checkEncoding requires a refusal of the encoded token, and none of its harmless twin.
+func checkEncoding(t *testing.T, name string, encode func(string) string) {
+	t.Helper()
+	for prefix, isSecret := range map[string]bool{"ghp_": true, "run_": false} {
+		content := encode("# The settings of the nightly job.\nJOB=" + generateToken(prefix, alphanumerics, 36) + "\nREGION=eu-west-1\n")
+		if err := ScanContent([]byte(content)); (err != nil) != isSecret {
+			t.Errorf("%s: result is %v, expected a refusal: %t: %.300q", name, err, isSecret, content)
 		}
-		octalDump += fmt.Sprintf(" %06o", int(settings[offset])|int(settings[offset+1])<<8)
 	}
-	for name, content := range map[string]string{"base64": wrapLines(encodeBase64(settings), 16, "\n"), "octal": octalDump} {
-		t.Run(name, func(t *testing.T) {
-			var violation error
-			if ScanContent([]byte(content)) == nil {
-				violation = errors.New("the scan misses the token")
+}
+
+func formatOctalDump(text string, groupBytes, width int) (dump string) {
+	for index, group := range slices.Collect(slices.Chunk([]byte(text), groupBytes)) {
+		if offset := index * groupBytes; offset%16 == 0 {
+			dump += fmt.Sprintf("\n%07o", offset)
+		}
+		value := 0
+		for position, character := range group {
+			value |= int(character) << (8 * position)
+		}
+		dump += fmt.Sprintf(" %0*o", width, value)
+	}
+	return dump
+}
+
+// compressFully repeats text, because a short one is stored uncompressed.
+func compressFully(text string) string { return compressText(strings.Repeat(text, 3)) }
+
+func TestSecretIsFoundInCommonFormsOfTheListedEncodings(t *testing.T) {
+	harmlessZip := createZip("report.txt", "The report has no findings.")
+	forms := map[string]func(string) string{
+		"short base64 lines": func(text string) string { return wrapLines(encodeBase64(text), 16, "\n") },
+		"od":                 func(text string) string { return formatOctalDump(text, 2, 6) },
+		"od -b":              func(text string) string { return formatOctalDump(text, 1, 3) },
+		"od -to4":            func(text string) string { return formatOctalDump(text, 4, 11) },
+		"OpenSSL hex": func(text string) string {
+			return wrapLines(wrapLines(hex.EncodeToString([]byte(text)), 2, ":"), 45, "\n    ")
+		},
+		"C array":            func(text string) string { return "{0x" + wrapLines(hex.EncodeToString([]byte(text)), 2, ",0x") + "}" },
+		"gzip in Go escapes": func(text string) string { return "body=" + strconv.Quote(compressFully(text)) },
+		"the same in JSON":   func(text string) string { return escapeText(strconv.QuoteToASCII(compressFully(text))) },
+		"gzip in a URL":      func(text string) string { return "GET /a/" + url.PathEscape(compressFully(text)) },
+		"grep --color":       func(text string) string { return strings.ReplaceAll(text, "_", "_\x1b[m\x1b[K") },
+		"two zips": func(text string) string {
+			return "a\r\n" + createZip("a", strings.Repeat(text, 3)) + "\r\n" + harmlessZip
+		},
+		"gzip before zip": func(text string) string { return compressFully(text) + harmlessZip },
+		"gzip after zip":  func(text string) string { return harmlessZip + compressFully(text) },
+		"gzip after tar":  func(text string) string { return createTar("a") + compressFully(text) },
+		"two tars":        func(text string) string { return createTar("a") + createTar(compressFully(text)) },
+		"eight JSON strings": func(text string) string {
+			text = strings.ReplaceAll(text, "_", `\u005f`)
+			for range 7 {
+				text = escapeText(text)
 			}
-			knownbug.ExpectFailure(t, "V5-135", violation, "misses the token")
-		})
+			return text
+		},
+	}
+	for _, header := range []string{"\x08\x1d", "\x18\x57", "\x28\x91", "\x48\x89", "\x68\xde"} {
+		forms[fmt.Sprintf("zlib %x", header)] = func(text string) string { return "IDAT" + header + compressWithZlib(text)[2:] }
+	}
+	for name, encode := range forms {
+		checkEncoding(t, name, encode)
+	}
+}
+
+func TestEncryptedZipBesideAnotherIsRefused(t *testing.T) {
+	var buffer bytes.Buffer
+	writer := zip.NewWriter(&buffer)
+	require.Value(require.Value(writer.CreateHeader(&zip.FileHeader{Name: "a", Flags: zipEncryptionFlag})).Write(generateBytes(64)))
+	require.NoError(t, writer.Close())
+	require.ErrorIs(t, ScanContent([]byte("trace\n"+buffer.String()+createZip("b", "text"))), errUnsupportedFormat)
+}
+
+func TestSixthLevelOfEncodingIsRefused(t *testing.T) {
+	text := "The report of the nightly job has no findings."
+	for range maxEncodingDepth {
+		text = encodeBase64(text)
+	}
+	require.NoError(t, ScanContent([]byte(text)))
+	require.ErrorIs(t, ScanContent([]byte(encodeBase64(text))), errDeepNesting)
+}
+
+func TestSecretIsFoundUnderRandomCodecsWidthsAndSeparators(t *testing.T) {
+	t.Parallel()
+	codecs := []struct {
+		name       string
+		encode     func([]byte) string
+		separators []string
+	}{
+		{"base64", base64.StdEncoding.EncodeToString, []string{"-", ":", "\",\n  \""}},
+		{"base64url", base64.RawURLEncoding.EncodeToString, []string{".", ":"}},
+		{"base32", base32.StdEncoding.EncodeToString, []string{"-", ", "}},
+		{"hex", hex.EncodeToString, []string{":", "-", " | "}},
+		{"Ascii85", func(data []byte) string {
+			encoded := make([]byte, ascii85.MaxEncodedLen(len(data)))
+			return string(encoded[:ascii85.Encode(encoded, data)])
+		}, []string{"~"}},
+	}
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var name string
+		encode := func(text string) string { return text }
+		for range 1 + random.IntN(2) {
+			codec, inner, isCompressed := codecs[random.IntN(len(codecs))], encode, random.IntN(3) == 0
+			separators := append([]string{" ", "\n", "\r\n", "\n\t"}, codec.separators...)
+			width, separator := 2+random.IntN(100), separators[random.IntN(len(separators))]
+			name += fmt.Sprintf(" (gzip %t, %s, width %d, separator %q)", isCompressed, codec.name, width, separator)
+			encode = func(text string) string {
+				if text = inner(text); isCompressed {
+					text = compressFully(text + "\n")
+				}
+				return wrapLines(codec.encode([]byte(text)), width, separator)
+			}
+		}
+		checkEncoding(t, name, encode)
 	}
 }

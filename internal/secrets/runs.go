@@ -33,6 +33,8 @@ type indexedText struct {
 	bytes []byte
 	// blockMasks has the alphabets that contain all symbols of each whole block, followed by maskPadding zeros.
 	blockMasks []uint8
+	// textRanges is the result of findTextRanges.
+	textRanges []byteRange
 	// decoded is a buffer for the decoders.
 	decoded []byte
 }
@@ -43,7 +45,7 @@ func newIndexedText(text []byte) *indexedText {
 		b, m := (*[blockBytes]byte)(text[index*blockBytes:]), &symbolMasks
 		masks[index] = m[b[0]] & m[b[1]] & m[b[2]] & m[b[3]] & m[b[4]] & m[b[5]] & m[b[6]] & m[b[7]]
 	}
-	return &indexedText{bytes: text, blockMasks: masks}
+	return &indexedText{bytes: text, blockMasks: masks, textRanges: findTextRanges(text)}
 }
 
 // findEnd is alphabet.findEnd for one of runAlphabets.

@@ -26,7 +26,9 @@ const (
 	chunkBytes = 256 << 10
 	// maxMatchBytes is the length of the longest credential that is recognized, and the overlap of chunks.
 	maxMatchBytes = 8 << 10
-	// maxEncodingDepth bounds nested archives, escapes and encodings.
+	// minCachedPartBytes bounds the size of cleanParts.
+	minCachedPartBytes = 256
+	// maxEncodingDepth bounds nested archives and encodings. Only the work limit bounds nested escapes.
 	maxEncodingDepth = 5
 )
 
@@ -52,12 +54,14 @@ type Scanner struct {
 	itemLimitBytes int64
 	// decompressedBytes is the size of the open members.
 	decompressedBytes int
+	// cleanParts holds the digests of the current item's large decoded parts, because several decoders can yield the same one.
+	cleanParts map[contentDigest]bool
 }
 
 // NewScanner returns a Scanner that uses up to workerCount goroutines. It stops when ctx ends, or when the bytes that it
 // has read, decoded and allocated exceed maxWorkBytes.
 func NewScanner(ctx context.Context, maxWorkBytes int64, workerCount int) *Scanner {
-	s := &Scanner{getContextError: ctx.Err, extraWorkers: semaphore.NewWeighted(int64(max(workerCount-1, 0)))}
+	s := &Scanner{getContextError: ctx.Err, cleanParts: map[contentDigest]bool{}, extraWorkers: semaphore.NewWeighted(int64(max(workerCount-1, 0)))}
 	s.remainingWorkBytes.Store(maxWorkBytes)
 	return s
 }
@@ -69,16 +73,23 @@ func newUnlimitedScanner() *Scanner {
 // cleanDigests holds the digests of recent content without a secret. Retries and the changes of one plan repeat their items.
 // A digest is two hashes under the random digestSeeds of this process. SHA-256 would take a third of the time of a scan.
 var (
-	cleanDigests, _ = lru.New[[2]uint64, struct{}](4096)
+	cleanDigests, _ = lru.New[contentDigest, struct{}](4096)
 	digestSeeds     = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 )
 
+type contentDigest [2]uint64
+
+func hashContent(content []byte) contentDigest {
+	return contentDigest{maphash.Bytes(digestSeeds[0], content), maphash.Bytes(digestSeeds[1], content)}
+}
+
 func (s *Scanner) scanContent(content []byte) error {
-	digest := [2]uint64{maphash.Bytes(digestSeeds[0], content), maphash.Bytes(digestSeeds[1], content)}
+	digest := hashContent(content)
 	if _, isClean := cleanDigests.Get(digest); isClean {
 		return nil
 	}
 	s.itemLimitBytes = s.remainingWorkBytes.Load() - baseItemWorkBytes - maxWorkPerItemByte*int64(len(content))
+	clear(s.cleanParts)
 	err := runWithRecovery(func() error { return s.scanFile(content, 0) })
 	if err = cmp.Or(s.addWork(0), err); err == nil { // A decoder can have dropped the error of addWork.
 		cleanDigests.Add(digest, struct{}{})
@@ -121,6 +132,25 @@ func isBinaryPrivateKey(content []byte) bool {
 // scanText searches text, and then the encodings in it. Each transformation keeps the line numbers.
 // It may overwrite text if isCopy is set.
 func (s *Scanner) scanText(text []byte, depth int, isCopy bool) error {
+	for {
+		if err := s.matchRules(text); err != nil {
+			return err
+		}
+		if err := s.scanEncoded(text, depth); err != nil || !mayHaveEscapes(text) {
+			return err
+		}
+		if !isCopy {
+			text, isCopy = bytes.Clone(text), true
+		}
+		unescaped := unescapeInPlace(text)
+		if len(unescaped) == len(text) {
+			return nil
+		}
+		text = unescaped
+	}
+}
+
+func (s *Scanner) matchRules(text []byte) error {
 	var tasks []func() error
 	for start := 0; start < len(text); start += chunkBytes {
 		tasks = append(tasks, func() error {
@@ -131,22 +161,7 @@ func (s *Scanner) scanText(text []byte, depth int, isCopy bool) error {
 		})
 	}
 	tasks = append(tasks, func() error { return s.scanAWSSecretKeys(text) })
-	if err := s.runTasks(tasks, len(text) > chunkBytes); err != nil || depth >= maxEncodingDepth {
-		return err
-	}
-	if err := s.scanEncoded(text, depth); err != nil {
-		return err
-	}
-	if !mayHaveEscapes(text) {
-		return nil
-	}
-	if !isCopy {
-		text = bytes.Clone(text)
-	}
-	if unescaped := unescapeInPlace(text); len(unescaped) < len(text) {
-		return s.scanText(unescaped, depth+1, true)
-	}
-	return nil
+	return s.runTasks(tasks, len(text) > chunkBytes)
 }
 
 // digestLengths are the lengths in bytes of common digests, which can start with an archive's magic number by chance.
@@ -179,9 +194,19 @@ func (s *Scanner) scanDecoded(decoded []byte, depth int) (err error) {
 	if err := s.addWork(len(decoded)); err != nil {
 		return err
 	}
-	if hasText(decoded) || hasArchivePrefix(decoded) || isBinaryPrivateKey(decoded) {
+	if len(decoded) >= minCachedPartBytes {
+		digest := hashContent(decoded)
+		if s.cleanParts[digest] {
+			return nil
+		}
+		defer func() { s.cleanParts[digest] = err == nil }()
+	}
+	switch isText := hasText(decoded); {
+	case isText && depth >= maxEncodingDepth:
+		return errDeepNesting
+	case isText || hasArchivePrefix(decoded) || isBinaryPrivateKey(decoded):
 		err = s.scanFile(decoded, depth+1)
-	} else {
+	default:
 		err = s.scanEmbeddedStreams(decoded, maxEncodedZstdBytes, depth+1)
 	}
 	if errors.Is(err, errUnscannable) && slices.Contains(digestLengths, len(decoded)) && !hasText(decoded) && !hasRefusedStream(decoded, len(decoded)) {

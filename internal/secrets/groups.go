@@ -1,0 +1,101 @@
+package secrets
+
+import (
+	"bytes"
+	"slices"
+)
+
+// byteRange has the offsets of a part of a text.
+type byteRange struct{ start, end int }
+
+func (g byteRange) getWidth() int { return g.end - g.start }
+
+// findTextRanges returns the ranges of at least minRunLength printable characters.
+func findTextRanges(text []byte) (ranges []byteRange) {
+	for start := 0; start+minRunLength <= len(text); {
+		if last := start + minRunLength - 1; !printableAlphabet[text[last]] {
+			start = last + 1
+		} else if first := start + printableAlphabet.findStart(text[start:], last-start); first > start {
+			start = first
+		} else {
+			end := printableAlphabet.findEnd(text, last)
+			ranges, start = append(ranges, byteRange{start, end}), end
+		}
+	}
+	return ranges
+}
+
+// findGroup returns the first maximal sequence of symbols in text[offset:limit], or an empty one at limit. The 0 of the prefix 0x is no hexadecimal group.
+func (t *indexedText) findGroup(a *alphabet, offset, limit int) byteRange {
+	for ; offset < limit; offset++ {
+		if a[t.bytes[offset]] && (a != hexAlphabet || !bytes.HasPrefix(t.bytes[offset:], []byte("0x"))) {
+			return byteRange{offset, a.findEnd(t.bytes[:limit], offset)}
+		}
+	}
+	return byteRange{limit, limit}
+}
+
+// visitGroupedRuns visits the offset and the joined symbols of data that was split at a fixed width, with punctuation or white
+// space between its groups, until visit returns false. The first and the last group can be shorter.
+func (t *indexedText) visitGroupedRuns(a *alphabet, visit func(offset int, run []byte) bool) {
+	var run []byte
+	for _, textRange := range t.textRanges {
+		var previous byteRange
+		for first := t.findGroup(a, textRange.start, textRange.end); first.start < textRange.end; {
+			last, next := first, t.findGroup(a, first.end, textRange.end)
+			for next.getWidth() == first.getWidth() && isSeparator(t.bytes[last.end:next.start]) {
+				last, next = next, t.findGroup(a, next.end, textRange.end)
+			}
+			if joined := t.joinGroups(a, previous, first, last, next); joined.getWidth() >= minRunLength {
+				if run = t.appendSymbols(run[:0], a, joined); len(run) >= minRunLength && !visit(joined.start, run) {
+					return
+				}
+			}
+			previous, first = last, next
+		}
+	}
+}
+
+// isSeparator reports whether gap has no padding and no symbol of base64, other than the prefix of a hexadecimal number.
+func isSeparator(gap []byte) bool {
+	return !slices.ContainsFunc(bytes.TrimSuffix(gap, []byte("0x")), func(character byte) bool { return base64Alphabet[character] || character == '=' })
+}
+
+// joinGroups returns the range of the equally wide groups from first to last, with their shorter neighbors.
+// It is empty for a single group, and for the lines that visitRuns joins.
+func (t *indexedText) joinGroups(a *alphabet, previous, first, last, next byteRange) byteRange {
+	width, joined := first.getWidth(), byteRange{first.start, last.end}
+	if first == last && width < minRunLength/2 {
+		return byteRange{}
+	}
+	isPart := func(neighbor byteRange, separator []byte) bool {
+		isPlain := first != last || len(bytes.TrimSpace(separator)) <= 1 // Otherwise each digest in JSON would be joined with the next name.
+		return neighbor.getWidth() > 0 && neighbor.getWidth() < width && isPlain && isSeparator(separator)
+	}
+	separator := t.bytes[previous.end:first.start]
+	if isPart(previous, separator) {
+		joined.start = previous.start
+	}
+	if isPart(next, t.bytes[last.end:next.start]) {
+		joined.end = next.end
+	}
+	// Data that borders on another symbol of base64 is a fragment, whose cut words can look like a password.
+	if joined == first || a == base64URLAlphabet && (joined.start > 0 && base64Alphabet[t.bytes[joined.start-1]] || joined.end < len(t.bytes) && base64Alphabet[t.bytes[joined.end]]) {
+		return byteRange{}
+	}
+	if hasShortFirstLine := joined.start < first.start && bytes.ContainsAny(separator, "\r\n"); a != ascii85GroupAlphabet && width >= minRunLength && !hasShortFirstLine {
+		for _, symbols := range []*alphabet{a, base64Alphabet} {
+			if start, end := symbols.findContinuation(t.bytes, first.end, width); start < end {
+				return byteRange{}
+			}
+		}
+	}
+	return joined
+}
+
+func (t *indexedText) appendSymbols(run []byte, a *alphabet, source byteRange) []byte {
+	for group := t.findGroup(a, source.start, source.end); group.start < source.end; group = t.findGroup(a, group.end, source.end) {
+		run = append(run, t.bytes[group.start:group.end]...)
+	}
+	return run
+}
