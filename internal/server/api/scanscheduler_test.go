@@ -1,9 +1,13 @@
 package api
 
 import (
+	"context"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/secrets"
@@ -58,6 +62,43 @@ func TestScanOfTheLargestBundleDoesNotWaitForAnotherClient(t *testing.T) {
 		if scanCount := 1 + occupyQueue(t, scheduler.long, "a", "b"); scanCount != maxLongScans {
 			t.Errorf("%d long scans run, expected %d", scanCount, maxLongScans)
 		}
+	})
+}
+
+func TestScanWaitsOnlyForScansOfItsOwnLength(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := newScanScheduler(2)
+		var runningCount atomic.Int64
+		runScan := func(clientName string, duration time.Duration) time.Duration {
+			startedAt := time.Now()
+			require.NoError(t, scheduler.runInTiers(t.Context(), clientName, func(ctx context.Context) error {
+				defer runningCount.Add(-1)
+				if count := runningCount.Add(1); count > 4 {
+					t.Errorf("%d scans hold memory, expected at most 4", count)
+				}
+				select {
+				case <-time.After(duration):
+				case <-ctx.Done():
+				}
+				return ctx.Err()
+			}))
+			return time.Since(startedAt)
+		}
+		if elapsed := runScan("alone", time.Minute); elapsed != time.Minute {
+			t.Errorf("a single scan of 1m0s took %s, expected no restart", elapsed)
+		}
+		var crafted sync.WaitGroup
+		for _, clientName := range []string{"a", "b", "c"} {
+			crafted.Go(func() { runScan(clientName, 280*time.Second) })
+		}
+		synctest.Wait()
+		if elapsed := runScan("proposer", time.Second); elapsed > 3*time.Second {
+			t.Errorf("a scan of 1s took %s beside three of 280s", elapsed)
+		}
+		if elapsed := runScan("proposer", 10*time.Second); elapsed > 70*time.Second {
+			t.Errorf("a scan of 10s took %s beside three of 280s", elapsed)
+		}
+		crafted.Wait()
 	})
 }
 
