@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/text/unicode/norm"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/bundle"
@@ -32,6 +33,9 @@ func (s State) DraftRestriction(reason, attestor, pattern string, actions []stri
 	// After `terraform state mv`, a plan equals that of an object that always had the new address.
 	if strings.HasPrefix(pattern, TerraformAddressPrefix) && !strings.HasSuffix(pattern, "*") {
 		return nil, fmt.Errorf("pattern %q is one Terraform address, which its object can leave without a plan; restrict the object's ARN or name", pattern)
+	}
+	if !norm.NFC.IsNormalString(pattern) { // The ledger compares bytes, and a gateway accepts only names in this form.
+		return nil, fmt.Errorf("pattern %+q is not in Unicode normalization form C, expected %+q", pattern, norm.NFC.String(pattern))
 	}
 	restriction := &pb.Restriction{Resource: pattern, Actions: actions, SubmitByMs: now.UnixMilli() + maxRestrictionDelayMs, Attestor: attestor}
 	return s.wrapAction(&pb.Action{Reason: reason, Body: &pb.Action_Restriction{Restriction: restriction}}, nil)
@@ -59,7 +63,11 @@ func searchRestriction(records []*pb.RestrictionRecord, entryIndex uint64) (offs
 
 // FindRestriction returns the oldest restriction in force that covers the change, or nil.
 func (s State) FindRestriction(change *pb.Change) *pb.RestrictionRecord {
-	return s.FindRestrictionFunc(append(genesis.ListAffectedNames(change), change.GetResource()), func(action string) bool { return action == change.GetAction() })
+	names := append(genesis.ListAffectedNames(change), change.GetResource())
+	if !s.ComparesLiteralNames {
+		names = append(names, genesis.ListKubernetesNames(change)...)
+	}
+	return s.FindRestrictionFunc(names, func(action string) bool { return action == change.GetAction() })
 }
 
 // FindRestrictionFunc is FindRestriction for a change of resources whose action satisfies isAction.
@@ -70,18 +78,23 @@ func (s State) FindRestrictionFunc(resources []string, isAction func(string) boo
 	}
 	type target struct {
 		bundle.Spellings
-		isGrant bool
+		isGrant, isDeletion bool
 	}
 	targets := make([]target, len(resources))
 	for offset, name := range resources {
 		resource, isGrant := strings.CutPrefix(name, GrantPrefix)
-		targets[offset] = target{s.listSpellings(resource), isGrant}
+		var isDeletion bool
+		if !s.ComparesLiteralNames {
+			resource, isDeletion = strings.CutPrefix(resource, genesis.DeletionPrefix)
+		}
+		targets[offset] = target{s.listSpellings(resource), isGrant, isDeletion}
 	}
 	for _, record := range s.Restrictions {
 		pattern, actions := s.listSpellings(record.GetRestriction().GetResource()), record.GetRestriction().GetActions()
 		for _, target := range targets {
 			coversAction := func(action string) bool {
-				return isAction(action) || isAction(ActionUnmapped) && (!target.isGrant || action == actionGrant)
+				return isAction(action) || isAction(ActionUnmapped) && (!target.isGrant || action == actionGrant) ||
+					target.isDeletion && action == genesis.ActionKubernetesDelete
 			}
 			if coversAnySpelling(pattern, target.Spellings) && (len(actions) == 0 || slices.ContainsFunc(actions, coversAction)) {
 				return record

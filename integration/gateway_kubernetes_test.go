@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -22,7 +21,6 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
 	"github.com/tidwall/gjson"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/kubetest"
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
@@ -80,6 +78,9 @@ func startGuardedCluster(t *testing.T) *guardedCluster {
 }
 
 const (
+	provisionerUser = "system:serviceaccount:kube-system:csi-provisioner"
+
+	volumesPath  = "/api/v1/persistentvolumes"
 	claimsPath   = "/api/v1/namespaces/default/persistentvolumeclaims/"
 	bindingsPath = "/apis/rbac.authorization.k8s.io/v1/namespaces/default/rolebindings"
 	policiesPath = "/apis/networking.k8s.io/v1/namespaces/default/networkpolicies"
@@ -118,7 +119,7 @@ func TestGatewayGuardsKubernetes(t *testing.T) {
 	c.testEscalation(t)
 	c.testBindingsAndPolicies(t)
 	c.testTokens(t)
-	t.Run("alias of a volume", c.testVolumeAlias)
+	c.testVolumeAlias(t)
 }
 
 func (c *guardedCluster) testVolumes(t *testing.T) {
@@ -163,16 +164,17 @@ func (c *guardedCluster) testReclamation(t *testing.T) {
 // testVolumeAlias creates a volume that names the storage of a held one, and that a provisioner would reclaim at once.
 func (c *guardedCluster) testVolumeAlias(t *testing.T) {
 	handle := gjson.Get(c.requireResponse(t, http.StatusOK, http.MethodGet, claimsPath+"held", ""), "spec.volumeName").Str
-	code, response := c.server.Send(http.MethodPost, "/api/v1/persistentvolumes", fmt.Sprintf(`{"metadata":{"name":"alias","annotations":{"pv.kubernetes.io/provisioned-by":"csi.example.com"}},
-		"spec":{"accessModes":["ReadWriteOnce"],"capacity":{"storage":"1Gi"},"persistentVolumeReclaimPolicy":"Delete",
-		"csi":{"driver":"csi.example.com","volumeHandle":%q},"claimRef":{"namespace":"default","name":"absent","uid":"absent"}}}`, handle))
-	var violation error
-	if code == http.StatusCreated {
-		violation = errors.New("the alias was created")
-	} else if code != http.StatusForbidden {
-		violation = errors.New(response)
+	formatVolume := func(name, policy string) string {
+		return fmt.Sprintf(`{"metadata":{"name":%q,"annotations":{"pv.kubernetes.io/provisioned-by":"csi.example.com"}},
+			"spec":{"accessModes":["ReadWriteOnce"],"capacity":{"storage":"1Gi"},"persistentVolumeReclaimPolicy":%q,
+			"csi":{"driver":"csi.example.com","volumeHandle":%q},"claimRef":{"namespace":"default","name":"absent","uid":"absent"}}}`, name, policy, handle)
 	}
-	knownbug.ExpectFailure(t, "V5-52", violation, "the alias was created")
+	pending := c.requireResponse(t, http.StatusForbidden, http.MethodPost, volumesPath, formatVolume("alias", "Delete"))
+	requireText(t, pending, "declog: pending")
+	c.requireResponse(t, http.StatusCreated, http.MethodPost, volumesPath, formatVolume("retained", "Retain"))
+	c.server.Impersonate(provisionerUser).Create(t, volumesPath, formatVolume("provisioned", "Delete"))
+	c.approveEscalation(pending)
+	c.requireResponse(t, http.StatusCreated, http.MethodPost, volumesPath, formatVolume("alias", "Delete"))
 }
 
 // testTerminatingObjects checks that only a decided deletion makes an object terminating (V4-43).

@@ -10,6 +10,7 @@ import (
 
 	"cel.dev/cel-go/cel"
 	"github.com/go-json-experiment/json"
+	"golang.org/x/text/unicode/norm"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/pilgrim-cloud/declog/bundle"
@@ -59,6 +60,9 @@ func checkResource(resource string) error {
 	isAlias := func(segment string) bool { return segment == "" || segment == "." || segment == ".." }
 	if slices.ContainsFunc(strings.Split(resource, "/"), isAlias) || strings.Contains(resource, `\`) || strings.ContainsFunc(resource, unicode.IsControl) {
 		return newAnswer(statusInvalid, `resource %q has an empty, "." or ".." segment, a backslash or a control character`, resource)
+	}
+	if !norm.NFC.IsNormalString(resource) { // File systems and servers resolve equivalent spellings to one object.
+		return newAnswer(statusInvalid, "resource %+q is not in Unicode normalization form C, expected %+q", resource, norm.NFC.String(resource))
 	}
 	return nil
 }

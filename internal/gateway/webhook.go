@@ -95,6 +95,11 @@ func (w *webhook) admitRequest(e *exchange, request *admissionv1.AdmissionReques
 		verdict.Warnings = []string{"declog does not decide a dry run, so the real request may be refused"}
 		return nil
 	}
+	if mapped != nil {
+		if isStep, err := e.admitLaterStep(newReview(w.cluster, request), mapped); isStep || err != nil {
+			return err
+		}
+	}
 	return e.executeCall(mapped, func(context.Context) (outcome, error) {
 		if err := e.connection.Err(); err != nil {
 			return outcome{}, fmt.Errorf("%w: %w", errNotSent, err)

@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"reflect"
 	"strings"
 
@@ -33,6 +31,9 @@ func parseObject(encoded []byte) (o object, _ error) {
 	for _, name := range volatileMetadata {
 		delete(o.metadata, name)
 	}
+	if status, hasStatus := o.fields["status"].(map[string]any); hasStatus {
+		delete(status, "lastPhaseTransitionTime") // The API server sets it in each request that changes a volume's phase.
+	}
 	return o, nil
 }
 
@@ -47,12 +48,13 @@ func mapAdmissionRequest(cluster string, user caller, request *admissionv1.Admis
 	if err := visitValues(requested.fields, 1, checkNumber); err != nil {
 		return nil, newAnswer(statusInvalid, "object: %v", err)
 	}
+	r := newReview(cluster, request)
 	content := map[string]any{
 		"kind": request.Kind.Kind, "api_version": strings.TrimPrefix(request.Kind.Group+"/"+request.Kind.Version, "/"),
-		"namespace": request.Namespace, "name": request.Name,
+		"namespace": r.namespace, "name": r.name,
 	}
-	if name, isString := current.metadata["name"].(string); isString { // The deletion of a collection has no name in its request.
-		content["name"] = name
+	if names := r.listAffectedNames(); len(names) > 0 {
+		content["kubernetes"] = map[string]any{"affects": names}
 	}
 	if current.fields != nil {
 		content["uid"] = current.uid
@@ -60,6 +62,9 @@ func mapAdmissionRequest(cluster string, user caller, request *admissionv1.Admis
 	// Server-side apply can create an object that has a grace period and was never deleted.
 	isDeleted := current.metadata["deletionTimestamp"] != nil && current.metadata["deletionGracePeriodSeconds"] == 0.0
 	switch {
+	case !r.determinesEffect():
+		return nil, newAnswer(statusDenied, "the review of a connection to %s/%s omits what is sent, so no decision can cover it; only pods/exec and pods/attach can be decided",
+			r.objectType, request.SubResource)
 	case request.Operation == admissionv1.Create && requested.metadata["deletionTimestamp"] != nil: // The removal of its finalizers would delete it.
 		return nil, newAnswer(statusDenied, "metadata.deletionTimestamp is set in a new object, which could then be deleted without a decision; remove that field")
 	case request.Operation == admissionv1.Delete && isDeleted: // Only finalizers delay an earlier deletion.
@@ -82,8 +87,7 @@ func mapAdmissionRequest(cluster string, user caller, request *admissionv1.Admis
 	} else if request.Operation != admissionv1.Delete {
 		content[getMemberName("object", isComplete)] = members
 	}
-	collection := strings.TrimSuffix(request.Resource.Resource+"."+request.Resource.Group, ".")
-	resource := fmt.Sprintf("kubernetes/%s/%s/%s/%s", cluster, cmp.Or(request.Namespace, "_"), collection, content["name"])
+	resource := r.formatObjectName()
 	if request.SubResource != "" {
 		resource += "/" + request.SubResource
 	}

@@ -19,3 +19,6 @@ The control plane may bind and release volumes without a decision, so ordinary b
 - A new PersistentVolume can name the storage of a held one. The gateway cannot see such aliases, so the manual says to let only provisioners create volumes.
 
 **A hole in the first version,** found by a model that tested the fix. It sent a new `claimRef` only if that had a `uid`, on the guess that one without is a harmless reservation. The controller added the `uid` of a terminating claim, and the data was destroyed. Every change of `claimRef` is now sent.
+
+**The alias is fixed too.** The argument that the gateway cannot see an alias was true, but it need not see one. A fourth webhook sends each new volume that is not retained, unless a provisioner creates it, and that escalates. A retained alias destroys nothing, and a change of its policy was already sent.
+`testVolumeAlias` was an expected failure, and now also checks the approval, the retained volume and the provisioner. Provisioners outside `kube-system` must be added to the condition.

@@ -17,3 +17,10 @@
 **A further instance,** found by a model that tested the fix. A finalizer extends that interval at will: the controller bound a held volume to a terminating claim, and the finalizer's removal destroyed the data.
 A pending claim with any finalizer but `kubernetes.io/pvc-protection` is now not attested as `unbound` (`TestPendingClaimIsUnboundOnlyIfNoFinalizerDelaysItsDeletion`).
 A scheduled pod or a foreground deletion can probably keep such a claim too; that was not tried. Deciding each finalizer's removal would stop the later steps of approved deletions.
+
+**The remainder is fixed at the step that destroys.** A pod did keep such a claim, as a model that tested the fix showed. Each cause of a delay that the attestor rules out leaves a race, so the check moved.
+Kubernetes reclaims a volume only after it has stored the phase `Released`. The webhook now gets that write, and admits it only if the log has a gateway's authorized deletion of the claim's `uid` that names this volume. Otherwise it escalates.
+The API server dates each change of a phase, so that member is left out of the change; no approval could match the controller's retry otherwise. The test is `testReleaseOfVolumes` in `TestGatewayDecidesEachDeletionOnce`.
+
+A release now needs the gateway and one search. It needs operators if the claim's deletion bypassed the webhook, is older than 7 days or precedes the upgrade.
+Deciding the removal of the last finalizer was not chosen: every claim has one, so each deletion would need a second approval, and the race would remain.

@@ -196,3 +196,15 @@ func TestPendingClaimIsUnboundOnlyIfNoFinalizerDelaysItsDeletion(t *testing.T) {
 		answers.replaceResponse("/api/v1/persistentvolumes", 200, formatList("")).assertRecord(t, "volume-backup", claimResource, expected)
 	}
 }
+
+func TestOnlyATerminatingNamespaceWithoutPodsNeedsNoIsolation(t *testing.T) {
+	const resource, podsPath = "kubernetes/prod/team/networkpolicies.networking.k8s.io/deny", namespacePath + "/pods"
+	vacated := mockResponses{
+		"/apis/networking.k8s.io/v1/namespaces/team/networkpolicies": {200, formatList(formatObject("deny", "", `"spec":{"podSelector":{},"policyTypes":["Ingress"]}`))},
+		namespacePath: {200, formatObject("team", "", `"status":{"phase":"Terminating"}`)}, podsPath: {200, formatList("")},
+	}
+	vacated.assertRecord(t, "pod-isolation", resource, `"sole_policy_types":[]`)
+	vacated.replaceResponse(podsPath, 200, formatList(formatObject("job", "", `"spec":{}`))).assertRecord(t, "pod-isolation", resource, `["Ingress"]`)
+	vacated.replaceResponse(namespacePath, 200, formatObject("team", "", `"status":{"phase":"Active"}`)).assertRecord(t, "pod-isolation", resource, `["Ingress"]`)
+	vacated.assertError(t, "pod-isolation", resource, podsPath, 403, "")
+}

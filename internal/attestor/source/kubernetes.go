@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	kubernetesPrefix = "kubernetes/"
 	// clusterScope is the namespace in the resource name of an object that has none.
 	clusterScope = "_"
 
@@ -27,6 +26,7 @@ const (
 // The types of objects, as PLURAL[.GROUP]. All are read in version v1.
 const (
 	typeNamespace          = "namespaces"
+	typePod                = "pods"
 	typeClaim              = "persistentvolumeclaims"
 	typeVolume             = "persistentvolumes"
 	typeSnapshot           = "volumesnapshots.snapshot.storage.k8s.io"
@@ -90,7 +90,7 @@ func openKubernetes(parent Config, config KubernetesConfig) (source, error) {
 
 func (s *kubernetesSource) coversQuery(query Query) bool {
 	_, isKnown := kubernetesReaders[query.Kind]
-	return isKnown && strings.HasPrefix(query.Change.GetResource(), kubernetesPrefix+s.Cluster+"/")
+	return isKnown && strings.HasPrefix(query.Change.GetResource(), bundle.KubernetesPrefix+s.Cluster+"/")
 }
 
 func (s *kubernetesSource) answerQuery(ctx context.Context, query Query) (Answer, error) {
@@ -109,9 +109,9 @@ func (s *kubernetesSource) answerQuery(ctx context.Context, query Query) (Answer
 	return reader.readFacts(s, ctx, query, changed)
 }
 
-// formatPath returns the resource name without kubernetesPrefix.
+// formatPath returns the resource name without bundle.KubernetesPrefix.
 func (s *kubernetesSource) formatPath(object objectName) string {
-	return strings.TrimSuffix(strings.Join([]string{s.Cluster, object.namespace, object.objectType, object.name}, "/"), "/")
+	return strings.TrimSuffix(strings.TrimPrefix(bundle.FormatKubernetesName(s.Cluster, object.namespace, object.objectType, object.name), bundle.KubernetesPrefix), "/")
 }
 
 // listDependencies returns the names under which the webhook and Terraform write objects.
@@ -119,7 +119,7 @@ func (s *kubernetesSource) listDependencies(objects ...objectName) []string {
 	names := []string{bundle.AnyKubernetesObject}
 	for _, object := range objects {
 		if object.name != "" {
-			names = append(names, kubernetesPrefix+s.formatPath(object), bundle.FormatKubernetesAlias(object.namespace, object.name))
+			names = append(names, bundle.KubernetesPrefix+s.formatPath(object), bundle.FormatKubernetesAlias(object.namespace, object.name))
 		}
 	}
 	return names

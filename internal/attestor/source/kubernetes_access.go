@@ -45,10 +45,27 @@ func (s *kubernetesSource) readPodIsolation(ctx context.Context, query Query, ch
 			soleTypes = slices.DeleteFunc(soleTypes, func(policyType string) bool { return slices.Contains(listPolicyTypes(other), policyType) })
 		}
 	}
+	if len(soleTypes) > 0 {
+		if isVacated, err := s.isNamespaceVacated(ctx, changed.namespace); err != nil {
+			return Answer{}, err
+		} else if isVacated {
+			soleTypes = nil
+		}
+	}
 	return buildAnswer(record{
 		"resource": query.Change.GetResource(), "uid": policies[index].Get("metadata.uid").Str, "pod_selector": selector.Value(), "sole_policy_types": soleTypes,
 		"path": s.formatPath(objectName{namespace: changed.namespace, objectType: typeNetworkPolicy}),
 	}, s.listDependencies(objectName{changed.namespace, typeNetworkPolicy, "*"})...)
+}
+
+// isNamespaceVacated reports whether the namespace has no pod and is terminating, so that the API server accepts no new one.
+func (s *kubernetesSource) isNamespaceVacated(ctx context.Context, name string) (bool, error) {
+	namespace, err := s.getObject(ctx, objectName{clusterScope, typeNamespace, name})
+	if err != nil || namespace.Get("status.phase").Str != "Terminating" {
+		return false, err
+	}
+	pods, err := s.listObjects(ctx, name, typePod)
+	return len(pods) == 0, err
 }
 
 func listPolicyTypes(policy gjson.Result) (policyTypes []string) {

@@ -37,7 +37,14 @@ type Server struct {
 	// Client trusts CAFile, and sends no credentials.
 	Client *http.Client
 
-	token string
+	token, impersonatedUser string
+}
+
+// Impersonate returns a handle whose requests have the user name and the administrator's permissions.
+func (s *Server) Impersonate(user string) *Server {
+	handle := *s
+	handle.impersonatedUser = user
+	return &handle
 }
 
 // Start returns a server that is ready, and stops it at the end of the test. etcd and kube-apiserver must be on PATH.
@@ -133,6 +140,10 @@ func (s *Server) waitForPaths(ctx context.Context, t testing.TB, paths ...string
 func (s *Server) Send(method, path, body string) (status int, responseBody string) {
 	request := require.Value(http.NewRequest(method, s.URL+path, strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+s.token)
+	if s.impersonatedUser != "" {
+		request.Header.Set("Impersonate-User", s.impersonatedUser)
+		request.Header.Set("Impersonate-Group", "system:masters")
+	}
 	if request.Header.Set("Content-Type", "application/json"); method == http.MethodPatch {
 		request.Header.Set("Content-Type", "application/merge-patch+json")
 		if request.URL.Query().Has("fieldManager") { // Server-side apply.

@@ -3,6 +3,8 @@ package ledger
 import (
 	"strings"
 	"testing"
+
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // decideGroupChange returns the index of the decision on a change that names "group" only in terraform.affects.
@@ -51,4 +53,28 @@ func TestApprovalOfAnUnidentifiedResourceOutdatesEveryDependency(t *testing.T) {
 	reader = h.commitDependent("bucket/b", "bucket/replica")
 	h.applyChanges(approval)
 	h.requireBlocked(conflict, approval, reader)
+}
+
+func TestRestrictionCoversAffectedKubernetesObjectsFromVersion5(t *testing.T) {
+	h := newClaimHarnessInVersion(t, version4)
+	decideChange := func(resource string) uint64 {
+		proposal := newProposal(resource, resource)
+		proposal.Change.Action, proposal.Change.Content = "kubernetes.update", `{"kubernetes":{"affects":["kubernetes.delete:volume"]}}`
+		h.queueEvidence(h.admitAttempt(0, h.newAttempt(proposal, 60_000)))
+		return h.executeBlock(0).Entries[0].Entry.GetIndex()
+	}
+	restriction := h.placeRestriction("volume", "kubernetes.delete")
+	h.applyChanges(h.approveEscalation(decideChange("first")))
+
+	h.blockVersion = signing.ProtocolVersion
+	escalation := decideChange("second")
+	h.requireRejected(h.draftResolution(escalation, true), "restricts")
+	h.applyAction(h.draftRelease(restriction))
+	approval := h.approveEscalation(escalation)
+	restriction = h.placeRestriction("volume*", "kubernetes.delete")
+	h.requireBlocked(restricted, restriction, approval)
+	h.applyAction(h.draftRelease(restriction))
+	h.placeRestriction("volume", "kubernetes.create")
+	h.placeRestriction("volume2")
+	h.applyChanges(approval)
 }

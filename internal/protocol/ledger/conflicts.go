@@ -133,6 +133,9 @@ func (l *Ledger) addFootprint(f footprint, decided *pb.Entry, parameters *pb.Par
 	c := &l.conflicts
 	f.sources, f.dependencies = c.sources[:0], c.dependencies[:0]
 	f.addEvidence(decided, getMaxEvidenceTimeMs(l.log, decided.GetLedgerTimeMs()), writesParts)
+	if l.getRules().NormalizesNames {
+		f.affectedNames = append(f.affectedNames, genesis.ListKubernetesNames(decided.GetDecision().GetSignedProposal().GetProposal().GetChange())...)
+	}
 	if !l.getRules().KeepsLatestDates {
 		for offset := range f.dependencies {
 			f.dependencies[offset].newestAtMs = 0

@@ -1,0 +1,74 @@
+//go:build integration
+
+package integration
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+)
+
+func TestGatewayDecidesEachDeletionOnce(t *testing.T) {
+	t.Parallel()
+	c := startGuardedCluster(t)
+	c.testReleaseOfVolumes(t)
+	c.testForegroundDeletion(t)
+}
+
+// createReclaimedVolume returns the path of a new volume with the reclaim policy Delete, and a claim that names it if isClaimBound.
+// Otherwise the claim is deleted before the volume is bound to it.
+func (c *guardedCluster) createReclaimedVolume(t *testing.T, name string, isClaimBound bool) string {
+	const spec = `"accessModes":["ReadWriteOnce"],`
+	volumeName := map[bool]string{true: name}[isClaimBound]
+	claim := c.server.Create(t, strings.TrimSuffix(claimsPath, "/"), fmt.Sprintf(`{"metadata":{"name":%q},"spec":{%s"resources":{"requests":{"storage":"1Gi"}},"volumeName":%q}}`, name, spec, volumeName))
+	if !isClaimBound {
+		c.requireResponse(t, http.StatusOK, http.MethodDelete, claimsPath+name, "")
+	}
+	c.server.Impersonate(provisionerUser).Create(t, volumesPath, fmt.Sprintf(`{"metadata":{"name":%q},"spec":{%s"capacity":{"storage":"1Gi"},"persistentVolumeReclaimPolicy":"Delete",
+		"csi":{"driver":"csi.example.com","volumeHandle":%[1]q},"claimRef":{"namespace":"default","name":%[1]q,"uid":%[3]q}}}`, name, spec, gjson.Get(claim, "metadata.uid").Str))
+	return volumesPath + "/" + name
+}
+
+// testReleaseOfVolumes acts as the controller, which reclaims a volume only after it has stored the phase Released.
+func (c *guardedCluster) testReleaseOfVolumes(t *testing.T) {
+	releaseVolume := func(path string, expectedCode int) string {
+		t.Helper()
+		code, response := c.server.Impersonate("system:kube-controller-manager").Send(http.MethodPatch, path+"/status", `{"status":{"phase":"Released"}}`)
+		if code != expectedCode {
+			t.Fatalf("the release of %s has the status %d, expected %d: %s", path, code, expectedCode, response)
+		}
+		return response
+	}
+	late := c.createReclaimedVolume(t, "late", false)
+	c.approveEscalation(releaseVolume(late, http.StatusForbidden))
+	releaseVolume(late, http.StatusOK)
+
+	decided, restricted := c.createReclaimedVolume(t, "decided", true), c.createReclaimedVolume(t, "restricted", true)
+	for _, name := range []string{"decided", "restricted"} {
+		c.server.CreateSnapshot(t, "default", name)
+		c.requireResponse(t, http.StatusOK, http.MethodDelete, claimsPath+name, "")
+	}
+	c.createReclaimedVolume(t, "restricted-before", true)
+	c.server.CreateSnapshot(t, "default", "restricted-before")
+	c.runAsOperators("restrictions", "place", "kubernetes/prod/_/persistentvolumes/restricted*", "--action", "kubernetes.delete", "--reason", "case 7")
+	requireText(t, c.requireResponse(t, http.StatusForbidden, http.MethodDelete, claimsPath+"restricted-before", ""), "restrict")
+	requireText(t, releaseVolume(restricted, http.StatusForbidden), "a restriction covers")
+	releaseVolume(decided, http.StatusOK)
+	c.server.Impersonate(provisionerUser).RequireSuccess(t, http.MethodDelete, decided, "")
+	if entries := c.runDeclog("log"); strings.Contains(entries, "persistentvolumes/decided") {
+		t.Errorf("a later step of the claim's deletion has a decision: %s", entries)
+	}
+}
+
+// testForegroundDeletion removes the last finalizer of a binding that the policy would refuse as a new one.
+func (c *guardedCluster) testForegroundDeletion(t *testing.T) {
+	const path = bindingsPath + "/contractor"
+	c.server.Impersonate("system:apiserver").Create(t, bindingsPath, `{"metadata":{"name":"contractor"},"roleRef":{"kind":"Role","name":"absent"},"subjects":[{"kind":"User","name":"bob"}]}`)
+	c.requireResponse(t, http.StatusOK, http.MethodDelete, path, `{"propagationPolicy":"Foreground"}`)
+	c.requireResponse(t, http.StatusForbidden, http.MethodPatch, path, `{"metadata":{"finalizers":null},"subjects":[{"kind":"User","name":"eve"}]}`)
+	c.requireResponse(t, http.StatusOK, http.MethodPatch, path, `{"metadata":{"finalizers":null}}`)
+	c.requireResponse(t, http.StatusNotFound, http.MethodGet, path, "")
+}

@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/tidwall/gjson"
+	admissionv1 "k8s.io/api/admission/v1"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// A deletion takes several requests. Only the first needs a decision, and each later step needs the absence of a restriction.
+
+const (
+	// maxTerminationTime is the age up to which the decision on a claim's deletion covers the release of its volume.
+	maxTerminationTime = 7 * 24 * time.Hour
+
+	controllerManagerUser = "system:kube-controller-manager"
+	volumeBinderUser      = "system:serviceaccount:kube-system:persistent-volume-binder"
+	garbageCollectorUser  = "system:serviceaccount:kube-system:generic-garbage-collector"
+)
+
+// admitLaterStep returns false without an error if the request needs a decision.
+func (e *exchange) admitLaterStep(r review, mapped *call) (isStep bool, err error) {
+	ctx, cancel := e.startWait()
+	defer cancel()
+	e.call = mapped
+	if isStep = r.isCollectionStep(); r.isReclamationStep() {
+		isStep, err = e.isClaimDeletionAuthorized(ctx, r)
+	}
+	if err != nil || !isStep {
+		return false, err
+	}
+	state, err := e.cluster.GetGovernance(ctx)
+	if err != nil {
+		return false, fmt.Errorf("read the restrictions in force: %w", err)
+	} else if record := state.FindRestriction(mapped.change); record != nil {
+		refusal := newAnswer(statusRefused, "a restriction covers %s", verify.DescribeRestriction(record.GetRestriction()))
+		refusal.Entry = new(record.GetEntryIndex())
+		return false, refusal
+	}
+	return true, nil
+}
+
+// isCollectionStep reports whether an update only removes finalizers from a terminating object, or is the garbage collector's edit of an object's owners.
+func (r review) isCollectionStep() bool {
+	if r.Operation != admissionv1.Update {
+		return false
+	}
+	listFinalizers := func(object gjson.Result) []gjson.Result { return object.Get("metadata.finalizers").Array() }
+	isAdded := func(name gjson.Result) bool {
+		return !slices.ContainsFunc(listFinalizers(r.current), func(other gjson.Result) bool { return other.Str == name.Str })
+	}
+	if r.current.Get("metadata.deletionTimestamp").Exists() && !slices.ContainsFunc(listFinalizers(r.requested), isAdded) && r.changesOnly("metadata", "finalizers") {
+		return true
+	}
+	return slices.Contains([]string{controllerManagerUser, garbageCollectorUser}, r.UserInfo.Username) && r.changesOnly("metadata", "ownerReferences")
+}
+
+// isReclamationStep reports whether the request is one of those that follow the deletion of a volume's claim.
+func (r review) isReclamationStep() bool {
+	if r.objectType != typeVolume || r.current.Get("spec.claimRef.uid").Str == "" {
+		return false
+	} else if r.Operation == admissionv1.Delete {
+		return r.current.Get("status.phase").Str == "Released" && r.current.Get("spec.persistentVolumeReclaimPolicy").Str == "Delete"
+	}
+	return slices.Contains([]string{controllerManagerUser, volumeBinderUser}, r.UserInfo.Username) &&
+		r.requested.Get("status.phase").Str == "Released" && r.changesOnly("status", "phase", "message", "reason")
+}
+
+// changesOnly reports whether both objects are equal apart from the named members of their member parent.
+func (r review) changesOnly(parent string, names ...string) bool {
+	current, currentErr := parseObject(r.OldObject.Raw)
+	requested, requestedErr := parseObject(r.Object.Raw)
+	for _, o := range []object{current, requested} {
+		members, _ := o.fields[parent].(map[string]any)
+		for _, name := range names {
+			delete(members, name)
+		}
+	}
+	return currentErr == nil && requestedErr == nil && reflect.DeepEqual(current.fields, requested.fields)
+}
+
+// isClaimDeletionAuthorized reports whether the deletion of the volume's claim was authorized as a deletion of this volume.
+// The controller also binds volumes to a claim that is already terminating, and no decision covers those.
+func (e *exchange) isClaimDeletionAuthorized(ctx context.Context, r review) (bool, error) {
+	query := &pb.SearchQuery{Resource: r.formatClaimName(r.current), Action: genesis.ActionKubernetesDelete, FirstTimeMs: time.Now().Add(-maxTerminationTime).UnixMilli()}
+	for decision, err := range e.cluster.Search(ctx, query, 0) {
+		if errors.Is(err, client.ErrIncompleteSearch) || errors.Is(err, client.ErrInvalid) {
+			break
+		} else if err != nil {
+			return false, fmt.Errorf("search for the deletion of claim %q: %w", query.GetResource(), err)
+		}
+		change, proposer := decision.GetProposal().GetChange(), decision.Configuration.FindClient(decision.GetProposal().GetClient())
+		if proposer.HasRole(pb.Role_ROLE_GATEWAY) && // No attestor checks the affected names that another proposer states.
+			slices.Contains([]pb.Outcome{pb.Outcome_OUTCOME_COMMITTED, pb.Outcome_OUTCOME_RESOLVED_APPROVED, pb.Outcome_OUTCOME_OBSERVED}, decision.Outcome) &&
+			change.GetResource() == query.GetResource() && gjson.Get(change.GetContent(), "uid").Str == r.current.Get("spec.claimRef.uid").Str &&
+			slices.Contains(genesis.ListKubernetesNames(change), genesis.DeletionPrefix+r.formatObjectName()) {
+			return true, nil
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,16 @@
+# V5-64: The webhook refused a later step of an approved deletion
+
+**Found by** a model that compared the connectors with public failure reports.
+
+**Symptom.** A binding that was deleted in the foreground stayed in force. A concurrent annotation made an approved deletion fail and used up its approval. A namespace with a network policy never ended.
+
+**Cause.** The webhook took each review for a new change. The removal of a finalizer was judged as a new grant, and the API server's second review of one request as a second deletion. `isolation_kept` protected pods that no longer existed.
+
+**Fix.** `webhooksteps.go` recognizes the later steps, and checks only the restrictions for them: the removal of finalizers from a terminating object, the garbage collector's edit of owners, and the release and deletion of a decided claim's volume.
+A repeated review is admitted under the claim of the first, which the fix of L15 keeps open. The attestor reports no isolated direction in a terminating namespace without pods, which needs no new policy.
+
+**Tests.** `TestOnlyTheStepsOfADeletionAreRecognized`, `TestOnlyATerminatingNamespaceWithoutPodsNeedsNoIsolation` and `TestGatewayDecidesEachDeletionOnce`.
+
+**Cost.** The attestor needs `list` on pods. Later steps add no entry.
+
+**Not chosen.** A first version remembered each admitted deletion in its instance, and so missed a repetition at another one.
