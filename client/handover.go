@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -31,42 +31,47 @@ func (c *Client) WaitForHandover(ctx context.Context, epoch uint64, observe func
 
 // ReportUntilHandover is WaitForHandover with accepted losses. It also passes observe the cause for which it waits, or nil.
 func (c *Client) ReportUntilHandover(ctx context.Context, epoch uint64, accepted AcceptedLosses, observe func(survey Survey, incomplete validatorset.Set, cause error)) error {
+	departures := newDepartureTracker(c)
 	return c.surveyUntil(ctx, func(survey Survey, incomplete validatorset.Set) error {
 		if err := survey.checkEpoch(epoch); err != nil {
 			return err
 		}
 		c.recordHandover(survey.Epoch, incomplete)
+		if departures.addReleased(&survey); incomplete.IsEmpty() {
+			departures.addDispersed(ctx, &survey)
+		}
 		cause := survey.checkHandover(incomplete, accepted)
-		if observe(survey, incomplete, cause); cause == nil && c.pool.epochStore != nil && len(survey.ListDepartures()) > 0 {
-			if err := c.pool.epochStore.SaveDepartures(survey.Epoch.GetEpoch()); err != nil {
-				slog.Warn("the epoch store has no record of the finished departures", "epoch", survey.Epoch.GetEpoch(), "error", err)
-			}
+		if observe(survey, incomplete, cause); cause == nil {
+			c.recordDepartures(survey)
 		}
 		return cause
 	})
 }
 
-// ReportUntilDeparturesFinish returns once the next epoch cannot cut off a departed validator that has rationales to hand over.
-// It returns nil at once if epoch has ended, or a handover with the same epoch store has passed. It calls reportCause after each other survey.
-func (c *Client) ReportUntilDeparturesFinish(ctx context.Context, epoch uint64, reportCause func(error)) error {
-	if c.pool.epochStore != nil && c.pool.epochStore.HasDepartures(epoch) || len(Survey{Epoch: c.GetLatestEpoch()}.ListDepartures()) == 0 {
+// ReportUntilDeparturesFinish returns once next, the epoch after current, cannot cut off a departed validator that has rationales to hand over.
+// It returns nil at once if current has ended, or a handover with the same epoch store has passed. It calls reportCause after each other survey.
+func (c *Client) ReportUntilDeparturesFinish(ctx context.Context, current, next *genesis.Log, reportCause func(error)) error {
+	if c.pool.epochStore != nil && c.pool.epochStore.HasDepartures(current.GetEpoch()) || len(Survey{Epoch: current}.ListDepartures()) == 0 {
 		return nil
 	}
+	departures, remainingNames := newDepartureTracker(c), Survey{Epoch: next}.ListDepartures()
 	return c.surveyUntil(ctx, func(survey Survey, _ validatorset.Set) error {
-		cause := survey.checkDepartures()
-		if cause == nil || survey.Epoch.GetEpoch() > epoch {
-			return nil
+		if err := survey.checkEpoch(current.GetEpoch()); err != nil || survey.Epoch.GetEpoch() > current.GetEpoch() {
+			return err
 		}
-		reportCause(cause)
+		departures.addReleased(&survey)
+		departures.addDispersed(ctx, &survey)
+		unfinishedNames := survey.ListUnfinishedDepartures()
+		if len(unfinishedNames) == 0 {
+			c.recordDepartures(survey)
+		}
+		// The next handover waits for those that remain peers.
+		cause := checkDepartures(slices.DeleteFunc(unfinishedNames, func(name string) bool { return slices.Contains(remainingNames, name) }))
+		if cause != nil {
+			reportCause(cause)
+		}
 		return cause
 	})
-}
-
-func (s Survey) checkDepartures() error {
-	if names := s.ListUnfinishedDepartures(); len(names) > 0 {
-		return fmt.Errorf("%w: start or keep running %q", ErrUnfinishedDeparture, names)
-	}
-	return nil
 }
 
 // checkHandover needs a current status of each validator, because any one may be the first to know of an obstacle.
@@ -90,7 +95,7 @@ func (s Survey) checkHandover(incomplete validatorset.Set, accepted AcceptedLoss
 	}
 	var causes []error
 	if !accepted.Rationales {
-		causes = append(causes, s.checkDepartures())
+		causes = append(causes, checkDepartures(s.ListUnfinishedDepartures()))
 	}
 	if reporters := s.FindLossReporters(); !reporters.IsEmpty() && !accepted.Evidence {
 		causes = append(causes, fmt.Errorf("%w according to the validators %q; 'declog status' lists the entries", ErrLostEvidence, s.ListNames(reporters)))
@@ -106,35 +111,4 @@ func (s Survey) FindLossReporters() (reporters validatorset.Set) {
 		}
 	}
 	return reporters
-}
-
-// ListDepartures returns the validators that the latest change removed. One that departed earlier may still be a peer,
-// but that change has waited for it, and its report is not kept across epochs.
-func (s Survey) ListDepartures() (names []string) {
-	for _, validator := range s.Epoch.ListPeers()[len(s.Epoch.Validators):] {
-		if _, wasMember := s.Epoch.FindEpoch(s.Epoch.GetEpoch() - 1).FindValidatorByName(validator.GetName()); wasMember {
-			names = append(names, validator.GetName())
-		}
-	}
-	return names
-}
-
-// ListUnfinishedDepartures returns the elements of ListDepartures for which HasFinishedDeparture is false.
-func (s Survey) ListUnfinishedDepartures() []string {
-	return slices.DeleteFunc(s.ListDepartures(), s.HasFinishedDeparture)
-}
-
-// HasFinishedDeparture reports whether more than f validators know that a departed one has dispersed its queued rationales,
-// and its successor has converted those from before protocol version 4.
-func (s Survey) HasFinishedDeparture(name string) bool {
-	reportCount := 0
-	for _, status := range s.Statuses {
-		if slices.Contains(status.GetArchive().GetUnconvertedDepartures(), name) {
-			return false
-		}
-		if slices.Contains(status.GetArchive().GetFinishedDepartures(), name) {
-			reportCount++
-		}
-	}
-	return reportCount > s.Epoch.ByzantineCount
 }

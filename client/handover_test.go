@@ -1,10 +1,14 @@
 package client
 
 import (
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -59,11 +63,21 @@ func TestStatusOfAReleaseWithoutConversionsRecordsNone(t *testing.T) {
 	}
 }
 
-func TestHandoverAwaitsOnlyTheValidatorsThatTheLatestChangeRemoved(t *testing.T) {
-	second, _ := genesistest.New(16, signing.Ed25519Verifier{}).ReplaceValidator(15, 16, 10)
+func TestHandoverAwaitsAnEarlierDepartureUnlessTheEpochStoreRecordsIt(t *testing.T) {
+	first := genesistest.New(16, signing.Ed25519Verifier{})
+	second, _ := first.ReplaceValidator(15, 16, 10)
 	third, _ := second.ReplaceValidator(15, 17, 20)
-	actual, expected := Survey{Epoch: third.Log}.ListUnfinishedDepartures(), second.Log.Validators[15].GetName()
-	if peerCount := len(third.Log.ListPeers()); peerCount != 18 || len(actual) != 1 || actual[0] != expected {
-		t.Errorf("among %d peers the unfinished departures are %q, expected 18 peers and only %s", peerCount, actual, expected)
+	path := filepath.Join(t.TempDir(), "genesis.json")
+	require.NoError(t, genesis.WriteFile(path, first.Log.Genesis))
+	_, store, err := genesis.ReadLatestEpoch(path)
+	require.NoError(t, err)
+	earlierName, laterName := first.Log.Validators[15].GetName(), second.Log.Validators[15].GetName()
+	for recordedEpoch, expected := range [][]string{{laterName, earlierName}, {laterName, earlierName}, {laterName}, {laterName}} {
+		require.NoError(t, store.SaveDepartures(uint64(recordedEpoch)))
+		survey := Survey{Epoch: third.Log}
+		newDepartureTracker(&Client{pool: &pool{epochStore: store}}).addReleased(&survey)
+		if actual := survey.ListUnfinishedDepartures(); !slices.Equal(actual, expected) {
+			t.Errorf("with records up to epoch %d the unfinished departures are %q, expected %q", recordedEpoch, actual, expected)
+		}
 	}
 }

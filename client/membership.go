@@ -28,6 +28,8 @@ type Survey struct {
 	Epoch *genesis.Log
 	// Statuses is parallel to its validators. An element is nil if that validator gave no answer in this epoch.
 	Statuses []*pb.GetStatusResponse
+	// releasedNames and dispersedNames are departed validators. A departureTracker sets them.
+	releasedNames, dispersedNames []string
 }
 
 // SurveyValidators asks each validator once. It waits only briefly for the last third.

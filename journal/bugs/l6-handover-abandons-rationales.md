@@ -15,5 +15,5 @@ A known limit of release 0.4, reproduced by a model that tested the operator's p
 **What a model that tested the fix found.**
 
 - Any next epoch, even a change of parameters, ended the departed validator's time as a peer, and the command then passed. A change that ends the epoch now waits for the same reports, unless it is forced or has `--abandon-rationales`. A handover that passes leaves a record in the epoch store, so that later restarts do not block a change. The test on processes covers the refusal.
-- The second replacement of one index never finished, because the first departed validator is a peer again, and its report is per epoch. The command now waits only for the validators that the latest change removed; that change has waited for the earlier ones. The test is `TestHandoverAwaitsOnlyTheValidatorsThatTheLatestChangeRemoved`.
+- The second replacement of one index never finished, because the first departed validator is a peer again, and its report is per epoch. The command now waits only for the validators that the latest change removed; that change has waited for the earlier ones. That caused [V5-202](v5-202-forced-replacement-hides-departure.md).
 - Removing `unfinished_departures` from the status made the client of 0.4 release every departed validator, by the very mistake that this fix addressed. The field is back.

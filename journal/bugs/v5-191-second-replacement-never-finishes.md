@@ -8,4 +8,4 @@ Found by a model that tested the fixes of this round. The fix of L6 caused it.
 
 **Fix.** The command waits only for the validators that the latest change removed. That change has itself waited for the earlier ones, unless it was forced or made with an earlier release.
 
-**Test.** `TestHandoverAwaitsOnlyTheValidatorsThatTheLatestChangeRemoved`. **Cost.** None.
+That caused [V5-202](v5-202-forced-replacement-hides-departure.md), whose fix and tests replace it.

@@ -6,9 +6,16 @@
 
 **Cause.** A change that ends an epoch now needs a record of the previous handover. Release 0.4 wrote none, and the restart erases the validators' reports.
 
-**State.** Open, and a regression. `--abandon-rationales` lets the change pass. The wait stays, because without it a change lost a departed validator's rationales.
+**Options.** The epoch store of release 0.4 has a file for a complete handover, but that release wrote it beside an unfinished departure too (L6). Keeping departed validators as peers for good only moves the refusal to `member handover`.
 
-**Test.** `operations/upgrade-blocks-changes-after-finished-handover` in `internal/knownbug/scripts`, as an expected failure.
+**Fix.** Without reports, the client asks the data. An author disperses its queue in order, so one durable text proves the dispersal of the texts on all entries that were decided before its proposal was ordered.
+The client reads the departed validator's rationales from its last entry down to that point, and needs more than `f` validators to serve each as durable. The handover uses the same check, so replacing a lost disk needs no flag if no text was lost.
+
+**Tests.** `TestSilentDepartedValidatorWithDurableRationalesBlocksNoChange`, and its twin `TestSilentDepartedValidatorWithAQueuedRationaleBlocksAChange`. The script `operations/upgrade-blocks-changes-after-finished-handover` passes.
+
+**Cost.** The scan reads each entry back to the validator's last text, which can outlast the timeout on a large log. The command then refuses as before.
+
+**What remains.** On a log from before release 0.4, the successor asks the departed validator for its earlier texts (V5-2), which are in no order. If that one is gone, the change still needs `--abandon-rationales`.
 
 **The signed upgrade of a version 1 log** was refused in the same way, which `TestUpgrade` showed. That log admits no proposal until then, so this one change no longer waits, as in release 0.4.
 It can therefore still cut off a validator that departed under release 0.1 with rationales of its own. Exempting every epoch that began before version 5 would have closed this bug, and opened that loss for all upgraded logs.

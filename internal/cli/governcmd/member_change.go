@@ -81,7 +81,7 @@ func newCausePrinter(app *console.Application, prefix string) func(error) {
 
 // checkMembershipChange waits, for half of the remaining time, until the validators can take the change.
 func checkMembershipChange(ctx context.Context, app *console.Application, cluster *client.Client, current, next *genesis.Log, isForced, abandonsRationales bool) error {
-	if isForced || next.GetEpoch() == current.GetEpoch() {
+	if next.GetEpoch() == current.GetEpoch() {
 		return nil
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
@@ -90,14 +90,16 @@ func checkMembershipChange(ctx context.Context, app *console.Application, cluste
 		defer cancel()
 	}
 	printCause := newCausePrinter(app, "the change waits: ")
-	if err := cluster.ReportUntilSafeToChange(ctx, current, next, printCause); err != nil {
-		return &console.ExitError{Code: console.ExitFailure, Err: fmt.Errorf("nothing was submitted; change fewer validators at a time, wait, or add --force: %w", err)}
+	if !isForced {
+		if err := cluster.ReportUntilSafeToChange(ctx, current, next, printCause); err != nil {
+			return &console.ExitError{Code: console.ExitFailure, Err: fmt.Errorf("nothing was submitted; change fewer validators at a time, wait, or add --force: %w", err)}
+		}
 	}
 	// A log of version 1 admits no proposal before its signed upgrade, and its release has recorded no handover.
 	if abandonsRationales || next.GetProtocolVersion() > current.GetProtocolVersion() {
 		return nil
 	}
-	if err := cluster.ReportUntilDeparturesFinish(ctx, current.GetEpoch(), printCause); err != nil {
+	if err := cluster.ReportUntilDeparturesFinish(ctx, current, next, printCause); err != nil {
 		return &console.ExitError{Code: console.ExitFailure, Err: fmt.Errorf("nothing was submitted, because the next epoch would end the previous handover: %w", addWaiverHints(err))}
 	}
 	return nil
