@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -100,17 +99,9 @@ func TestLineageWithAHangingModelStopsCommitsUntilOperatorsWaiveIt(t *testing.T)
 		d.requireService(d.offerLoad(rate, 5*time.Second), minGoodput*rate, time.Second)
 		applyFault(d.listLineageOf(d.nodes[1]), func(n *node) { n.judgeLatency = time.Hour }, nil)
 		d.offerLoad(rate, 20*time.Second)
-		blocked := d.offerLoad(rate, 5*time.Second)
-		if blocked.rate > 0 {
-			d.failf("%.1f proposals per second were decided, expected that all wait for the lineage's minimum", blocked.rate)
+		if blocked := d.offerLoad(rate, 5*time.Second); blocked.rate > 0 || blocked.refusedCount == 0 {
+			d.failf("%.1f proposals per second were decided and %d refused, expected only refusals while all wait for the lineage's minimum", blocked.rate, blocked.refusedCount)
 		}
-		t.Run("admission", func(t *testing.T) {
-			var violation error
-			if blocked.refusedCount == 0 {
-				violation = errors.New("no request was refused, expected refusals while nothing can commit")
-			}
-			knownbug.ExpectFailure(t, "V5-173", violation, "no request was refused")
-		})
 		d.waiveLineageOf(d.nodes[1])
 		d.offerLoad(rate, 5*time.Second)
 		d.requireService(d.offerLoad(rate, 5*time.Second), minGoodput*rate, time.Second)

@@ -72,6 +72,8 @@ type JudgeQueue struct {
 	concurrency    float64
 	callDuration   time.Duration
 	pausedUntil    time.Duration
+	// saturatedTime is the time from lastStartedAt to the last Tick if all slots were in use then, and otherwise 0.
+	lastStartedAt, saturatedTime time.Duration
 }
 
 // NewJudgeQueue returns an empty queue. getMaxConcurrency returns 0 if the judge has no known limit.
@@ -114,6 +116,7 @@ func (q *JudgeQueue) canStartCall(now time.Duration) bool {
 func (q *JudgeQueue) startCall(call *Call, now time.Duration) {
 	q.setState(call, callRunning)
 	call.startedAt, q.round = now, max(q.round, call.round)
+	q.lastStartedAt, q.saturatedTime = now, 0
 	call.Start()
 }
 
@@ -196,6 +199,9 @@ func (q *JudgeQueue) RevealCall(call *Call, now time.Duration) {
 func (q *JudgeQueue) Tick(now time.Duration) {
 	q.concurrency = min(q.concurrency*recoveryFactor+1, math.MaxInt32)
 	q.startQueued(now)
+	if q.saturatedTime = 0; q.countUsedSlots() >= q.getConcurrency() {
+		q.saturatedTime = now - q.lastStartedAt
+	}
 }
 
 func (q *JudgeQueue) startQueued(now time.Duration) {
@@ -222,7 +228,8 @@ func takeFirst(calls *[]*Call) *Call {
 
 // CountFreeSlots returns the number of further cases that the judge would start soon. It is negative if the queue is too long.
 func (q *JudgeQueue) CountFreeSlots() int {
-	queuedPerCall := max(float64(minQueueTime)/float64(cmp.Or(q.callDuration, initialCallDuration)), 0.5)
+	// A call that hangs never enters callDuration, but each running call has taken at least saturatedTime.
+	queuedPerCall := max(float64(minQueueTime)/float64(max(cmp.Or(q.callDuration, initialCallDuration), q.saturatedTime)), 0.5)
 	return int(float64(q.getConcurrency())*(1+queuedPerCall)) - q.counts[callQueued] - q.countUsedSlots() - q.counts[callRateLimited]
 }
 

@@ -98,6 +98,21 @@ func TestEndOfAConcealedCallIsReportedOnlyOnceItIsRevealed(t *testing.T) {
 	}
 }
 
+func TestJudgeThatHangsAfterFastCallsHasNoFreeSlots(t *testing.T) {
+	h := newQueueHarness()
+	h.FinishCall(h.addCalls("client", 1, time.Hour)[0], nil, 10*time.Millisecond)
+	calls := h.addCalls("client", 10, time.Hour)
+	if h.Tick(10 * time.Millisecond); h.CountFreeSlots() != 392 {
+		t.Errorf("%d slots are free while calls take 10 ms, expected 392", h.CountFreeSlots())
+	}
+	if h.Tick(2 * time.Second); h.CountFreeSlots() != -6 {
+		t.Errorf("%d slots are free after 2 s without an answer, expected -6", h.CountFreeSlots())
+	}
+	if h.FinishCall(calls[0], nil, 2*time.Second); h.CountFreeSlots() <= 0 {
+		t.Errorf("%d slots are free after an answer, expected some", h.CountFreeSlots())
+	}
+}
+
 func TestJudgeQueueIsFairAndStartsOverdueCallsLast(t *testing.T) {
 	h := newQueueHarness()
 	flood := h.addCalls("flood", 6, time.Hour)
