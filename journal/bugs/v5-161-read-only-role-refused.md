@@ -27,3 +27,7 @@ These roles need an approval by operators. A custom role with an unlisted read i
 ## Rejected designs and wrong guesses
 
 Listing `compute.*.get` would let the roles commit, but `compute.instances.get` returns the metadata in which secrets are often kept.
+
+## What remains
+
+The custom role is open (`TestCustomRoleWithAnUnlistedReadIsNotRefused`, an expected failure). An obligation is met or refuses, and `match` sees no evidence. So a policy can only escalate every custom role, also those with plain reads, or refuse this one. A third result of an obligation would be a new rule of the votes.

@@ -1,11 +1,13 @@
 package domains_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"unicode"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 )
 
@@ -43,6 +45,29 @@ func TestEmptySegmentHidesNoBackupInsideTheDeletedResource(t *testing.T) {
 	proposeDeletion("bucket/orders", "bucket//orders/copy").assertUnmet(t, "backup_verified")
 	proposeDeletion("bucket/orders/", "s3://vault/orders").assertUnmet(t, supported)
 	proposeDeletion("bucket/orders", "file:///vault/orders").assertUnmet(t, supported)
+}
+
+func TestOtherSpellingOfAURLHidesNoBackupInsideTheDeletedResource(t *testing.T) {
+	for plain, spellings := range map[string][]string{
+		"file:///data/orders": {"file:////data/orders", "file:/data/orders", "FILE:/data/orders", "file://localhost/data/orders", "file:///data/%6frders", "file:///data/orders#"},
+		"s3://data/orders":    {"s3:///data/orders", "s3:/data/orders"},
+		"/data/orders":        {"//data/orders", "///data/orders"},
+	} {
+		for _, spelling := range spellings {
+			proposeDeletion(plain, spelling+"/copy").assertUnmet(t, "backup_verified")
+			proposeDeletion(spelling, plain+"/copy").assertUnmet(t, "backup_verified")
+		}
+		proposeDeletion(plain, plain+" copy/").assertUnmet(t, supported)
+	}
+	proposeDeletion("arn:aws:logs:eu-west-1:1:log-group:/app/orders", "s3://vault/orders").assertUnmet(t, supported)
+}
+
+func TestCustomRoleWithAnUnlistedReadIsNotRefused(t *testing.T) {
+	var violation error
+	if proposeRole("projects/shop/roles/networkReader", "compute.networks.list").listUnmet() == "role_permissions" {
+		violation = errors.New("the role misses role_permissions, so operators cannot approve it")
+	}
+	knownbug.ExpectFailure(t, "V5-161", violation, "misses role_permissions")
 }
 
 func TestReadThatCanReturnACredentialNeedsOperators(t *testing.T) {
