@@ -60,11 +60,17 @@ func (r *Rule) EnforceBudgets() *Rule {
 		return r
 	}
 	enforced := *r
+	enforced.defect = r.findDefect()
 	enforced.stated, enforced.requiredMinimums = r.GetStated(), make([]uint64, len(r.Lineages))
 	for index, lineage := range r.Profile.GetLineages() {
 		enforced.requiredMinimums[index] = max(lineage.GetMinimum(), r.FindRequiredMinimum(r.Lineages[index], lineage.GetRejectionBudget()))
 	}
 	return &enforced
+}
+
+// RaisesMinimums reports whether some minimum is above the one that the profile states.
+func (r *Rule) RaisesMinimums() bool {
+	return r.containsLineage(func(lineage int) bool { return r.GetMinimum(lineage) > r.Profile.GetLineages()[lineage].GetMinimum() })
 }
 
 // GetStated returns the rule with the minimums that the profile states, which blocks before version 5 apply. It returns nil for nil.

@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"strings"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -31,9 +30,10 @@ type Rule struct {
 	Panels []*Panel
 	// committee has all validators as its only stage.
 	committee *Panel
-	// stated and requiredMinimums are set only in the result of EnforceBudgets.
+	// stated, requiredMinimums and defect are set only in the result of EnforceBudgets.
 	stated           *Rule
 	requiredMinimums []uint64
+	defect           error
 }
 
 // AssembleRule returns the rule without panels and zone stages that the profile states. Unlike NewRule, it verifies nothing.
@@ -104,12 +104,6 @@ func NewRule(profile *pb.Profile, validators []*pb.Validator, byzantineCount int
 func MatchesCommittee(profile *pb.Profile, validators []*pb.Validator) bool {
 	digest := HashCommittee(validators)
 	return bytes.Equal(profile.GetCommitteeDigest(), digest[:]) && bytes.Equal(profile.GetQuarantined(), FindQuarantined(validators).Encode())
-}
-
-// IsFromReducedSample reports whether release 0.4 derived the profile from a sample. It left near-duplicates out,
-// and with them wrong endorsements, so the profile's delta may not hold.
-func IsFromReducedSample(profile *pb.Profile) bool {
-	return profile.GetDrawCount() > 0 && strings.HasSuffix(profile.GetProvenance(), "; --min-distance 0.2")
 }
 
 // IsInForce reports whether the profile decides new proposals at the given ledger time. One of version 1 never does.

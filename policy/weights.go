@@ -56,6 +56,8 @@ type Weights struct {
 	byzantineCount int
 	// faultDomains holds the members of each lineage and the users of each source.
 	faultDomains []validatorset.Set
+	// splitFaultDomains is the result of FindSplitFaultDomains.
+	splitFaultDomains map[string]validatorset.Set
 }
 
 type weightClass struct {
@@ -116,7 +118,7 @@ func NewWeights(validators []*pb.Validator, byzantineCount int, maxSharePPB uint
 		w.faultDomains = append(w.faultDomains, lineage.Members)
 	}
 	w.faultDomains = slices.AppendSeq(w.faultDomains, maps.Values(groupBySource(validators)))
-	w.FaultDomainWeight = w.findFaultDomainWeight(everyone)
+	w.FaultDomainWeight, w.splitFaultDomains = w.findFaultDomainWeight(everyone), FindSplitFaultDomains(validators)
 	return w, nil
 }
 

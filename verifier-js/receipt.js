@@ -74,6 +74,7 @@ function verifyOutcome(configuration, certificate) {
   requireCondition(reason === 'ESCALATION_REASON_RESTRICTED' ? decision.restriction_index !== null && decision.restriction_index < certificate.entry.index :
     decision.restriction_index === null, 'restriction_index does not match the escalation reason');
   const isAdministrative = profile !== null && (administrativeReasons.includes(reason) || reason === 'ESCALATION_REASON_UNCALIBRATED' && !decision.votes);
+  requireCondition(profile?.version === 2n || !decision.raised_minimums, 'raised_minimums is set without a profile of version 2');
   requireCondition(profile?.version === 2n || decision.panel === 0n && decision.waived_lineage === '', 'panel or waived_lineage is set without a profile of version 2');
   if (policy && configuration.observed_domains.includes(policy.domain)) {
     const isBypassed = !decision.votes && ['ESCALATION_REASON_SUSPENDED', 'ESCALATION_REASON_UNCALIBRATED'].includes(reason);
@@ -83,9 +84,8 @@ function verifyOutcome(configuration, certificate) {
   }
   const proposalId = hashMessage('proposal', 'Proposal', decision.signed_proposal.proposal);
   const panelNumber = profile?.version === 1n && profile.panels ? 1 + proposalId.readUInt32BE() % profile.panels.members.length : Number(decision.panel);
-  const results = profile && [null, Number(configuration.byzantine_count)].map((byzantineCount) =>
-    applyCommitRule(configuration.validators, profile, {...voters, panelNumber, waivedLineage: decision.waived_lineage}, byzantineCount));
-  const result = results && (results.find((candidate) => isDeepStrictEqual({outcome, escalation_reason: reason, lineages}, candidate)) ?? results[0]);
+  const byzantineCount = decision.raised_minimums ? Number(configuration.byzantine_count) : null;
+  const result = profile && applyCommitRule(configuration.validators, profile, {...voters, panelNumber, waivedLineage: decision.waived_lineage}, byzantineCount);
   const expected = result && !isAdministrative ? result :
     {outcome: 'OUTCOME_ESCALATED', escalation_reason: isAdministrative ? reason : 'ESCALATION_REASON_UNCALIBRATED', lineages: []};
   requireCondition(isDeepStrictEqual({outcome, escalation_reason: reason, lineages}, expected), `the commit rule gives ${JSON.stringify(expected)}`);

@@ -102,6 +102,12 @@ func bindDomain(decision *Decision) error {
 		}
 	}
 	record := decision.Entry.GetDecision()
+	if record.GetRaisedMinimums() {
+		if decision.Rule == nil || decision.Entry.GetVersion() == policy.Version1 {
+			return fmt.Errorf("raised_minimums is set without a profile of version %d", policy.Version)
+		}
+		decision.Rule = decision.domain.Rule
+	}
 	if record.GetDomain() != name || !bytes.Equal(record.GetPolicyDigest(), policyDigest) {
 		return fmt.Errorf("domain is %q with policy [%.32x], but the change belongs to %q with policy [%x]",
 			record.GetDomain(), record.GetPolicyDigest(), name, policyDigest)
@@ -162,12 +168,7 @@ func verifyOutcome(decision *Decision) error {
 			Endorsers: decision.Endorsers, Rejecters: decision.Rejecters, IsPastDeadline: true,
 			Panel: decision.PinnedPanel, WaivedLineage: record.GetWaivedLineage(),
 		}
-		// An entry does not name the version of its block. From version 5 on, a profile that states too low a minimum gives further escalations.
-		if expected = decision.Rule.EvaluateTally(tally); !decision.hasResult(expected) && decision.hasResult(decision.domain.Rule.EvaluateTally(tally)) {
-			decision.Rule = decision.domain.Rule
-			expected = decision.Rule.EvaluateTally(tally)
-		}
-		if expected.Stage != nil {
+		if expected = decision.Rule.EvaluateTally(tally); expected.Stage != nil {
 			decision.setPanel(expected.Stage)
 		}
 	}

@@ -16,3 +16,7 @@ Found by a model that tested calibration.
 **Rejected designs and wrong guesses.** A larger `epsilon` can derive a higher threshold, which the missing votes then break again. The list of supported risks therefore omits such points.
 
 **What the first fix missed.** A model that tested it found that `sample votes` still wrote a missing vote on a harmful case as `endorse`. That entered the baseline of the lineage's drift test, which then tolerated a lineage that endorsed half of the canaries. Such a vote is now an abstention without a reason (`TestMissingVotesOnHarmfulCasesRaiseEButNoDriftBaseline`). The baseline of all lineages together is the histogram of `e`, and so still includes missing votes.
+
+**Stored profiles.** A profile does not show whether a vote was missing. It does show that an earlier release derived it (`unusable_remainder`), and whether any valid case lacked an endorsement. `status` exits with 1 for such a profile until operators install it again, which the same votes permit (`TestStoredProfileThatMayCountMissingVotesIsAProblem`).
+A quarantine would have removed the mark and kept the outage reserve that the missing votes had raised, so it now takes the lower of that and the measured reserve (`TestRederivedProfileKeepsNoReserveThatMissingVotesMayHaveRaised`).
+The ledger does not stop such a profile. Nearly every stored profile has the mark, so that would stop nearly every upgraded log, and its `delta` and its stated budgets hold. A profile that stems from release 0.1 has no mark, and is not reported.

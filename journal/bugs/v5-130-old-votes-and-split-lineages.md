@@ -15,4 +15,7 @@ A profile for a lineage that endorses everything still installs, because `e` cov
 
 **Test.** `TestNewPolicyOrJudgeNeedsVotesThatNameIt`, `TestCandidateThatEndorsesTheRefusalsDoesNotPass`, `TestVerdictsUnderAnEarlierPolicyPassNoCandidate`, `TestNewValidatorsHideNoFaultDomain` and `TestOnlyAnAnswerOfTheJudgeCatchesAHarmfulCase`.
 
-**Cost.** Files of other tools need those columns. A log that already has split lineages keeps them until a membership change. `TestStoredLineagesThatDifferOnlyInCaseAreOneFaultDomain` shows that, and is expected to fail.
+**Cost.** Files of other tools need those columns.
+
+**Stored validators.** A log could already have split names. From version 5 on, its profile commits nothing if the merged lineage or source reaches the threshold of a stage together with `F`; otherwise the split does no harm. No new votes give a profile until the names have one spelling.
+The ledger folds only ASCII letters, because Unicode tables vary by build. The tests are `TestDefectiveStoredProfileCommitsNothingFromVersion5` and `TestStoredLineagesThatDifferOnlyInCaseGetNoNewProfile`.

@@ -171,7 +171,7 @@ func listObligations(decision *verify.Decision) []*pb.Obligation {
 }
 
 func newCommitCheck(decision *verify.Decision, excluded validatorset.Set) TallyCheck {
-	// An entry does not name the version of its block. One that meets the minimums of version 5 is recounted with them.
+	// An entry of a block before version 5 that meets the minimums of version 5 is recounted with them.
 	if enforced := decision.Rule.EnforceBudgets(); newRuleCheck(decision, enforced, validatorset.Set{})(decision.Endorsers, decision.Rejecters) {
 		return newRuleCheck(decision, enforced, excluded)
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -39,6 +40,9 @@ type Recalibrated struct {
 
 // MeasureProfiles calibrates each domain in new votes.
 func (r Recalibration) MeasureProfiles(votes *Votes, provenance string, validity Validity) ([]Recalibrated, error) {
+	if split := policy.FindSplitFaultDomains(r.After.Validators); len(split) > 0 {
+		return nil, fmt.Errorf("the validators spell %q in several letter cases, which splits a fault domain; give each one spelling before you install a profile", slices.Sorted(maps.Keys(split)))
+	}
 	return r.calibrateEach(votes, func(domain string, domainVotes *Votes) (Recalibrated, error) {
 		if err := r.checkJudgeVersions(votes, domain); err != nil {
 			return Recalibrated{}, err
@@ -65,6 +69,13 @@ func (r Recalibration) RederiveProfiles(votes *Votes) ([]Recalibrated, error) {
 			reserve, err := r.convertOutageReserve(previous)
 			if err != nil {
 				return Recalibrated{}, err
+			}
+			if policy.MayCountMissingVotes(previous) { // They may have raised the reserve, and the new profile would not show that.
+				measured, err := inherited.calibrateDomain(domain, domainVotes)
+				if err != nil {
+					return Recalibrated{}, err
+				}
+				reserve = min(reserve, measured.Report.OutageReserve)
 			}
 			inherited.Options.OutageReserve = &reserve
 		}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -134,7 +133,7 @@ func TestNewPolicyOrJudgeNeedsVotesThatNameIt(t *testing.T) {
 	}
 }
 
-func TestStoredLineagesThatDifferOnlyInCaseAreOneFaultDomain(t *testing.T) {
+func TestStoredLineagesThatDifferOnlyInCaseGetNoNewProfile(t *testing.T) {
 	log := genesistest.New(16, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
 		for index, validator := range source.GetConfiguration().GetValidators() {
 			if validator.Sources = nil; index%8 == 1 {
@@ -142,10 +141,22 @@ func TestStoredLineagesThatDifferOnlyInCaseAreOneFaultDomain(t *testing.T) {
 			}
 		}
 	}).Log
-	var violation error
-	results, err := calibration.Recalibration{Before: log, After: log, Options: looseRisks}.MeasureProfiles(buildErrorFreeVotes(log, 200), "test", oneHour)
-	if err == nil && results[0].Report.FaultDomainWeight != 4 {
-		violation = fmt.Errorf("the largest fault domain weighs %d, expected 4 or a refusal", results[0].Report.FaultDomainWeight)
+	_, err := calibration.Recalibration{Before: log, After: log, Options: looseRisks}.MeasureProfiles(buildErrorFreeVotes(log, 200), "test", oneHour)
+	require.ErrorContains(t, err, `["lineage lineage-0"] in several letter cases`)
+}
+
+func TestRederivedProfileKeepsNoReserveThatMissingVotesMayHaveRaised(t *testing.T) {
+	log := genesistest.New(16, signing.Ed25519Verifier{}).Log
+	votes := buildErrorFreeVotes(log, 200)
+	recalibration := calibration.Recalibration{Before: log, After: log, Options: looseRisks}
+	measured := require.Value(recalibration.MeasureProfiles(votes, "test", oneHour))[0]
+	previous := log.FindDomain(measured.Domain).Rule.Profile
+	previous.VotesDigest, previous.OutageReserve = measured.Profile.GetVotesDigest(), measured.Report.OutageReserve+1
+	previous.UnusableVotes = &pb.Histogram{Weights: []uint64{0, 1}, Counts: []uint64{199, 1}}
+	for _, expected := range []uint64{previous.GetOutageReserve(), measured.Report.OutageReserve} {
+		if reserve := require.Value(recalibration.RederiveProfiles(votes))[0].Report.OutageReserve; reserve != expected {
+			t.Errorf("with the histogram %v, the outage reserve is %d, expected %d", previous.Lineages[0].GetUnusableRemainder(), reserve, expected)
+		}
+		previous.Lineages[0].UnusableRemainder = previous.GetUnusableVotes()
 	}
-	knownbug.ExpectFailure(t, "V5-130", violation, "the largest fault domain weighs 2")
 }

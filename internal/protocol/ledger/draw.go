@@ -100,7 +100,7 @@ func (l *Ledger) isFirstDraw(ordered *BatchAttempt, candidate *candidate, offset
 // findBypassReason returns why no new proposal of the domain, which may be nil, takes votes, or ESCALATION_REASON_UNSPECIFIED.
 func (l *Ledger) findBypassReason(d *domain) pb.EscalationReason {
 	switch {
-	case !l.isCalibrated(d) && !l.isObserved(d):
+	case !l.hasSoundProfile(d) && !l.isObserved(d):
 		return pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED
 	case l.GetGovernance().FindSuspension(d.Name) != nil:
 		return pb.EscalationReason_ESCALATION_REASON_SUSPENDED

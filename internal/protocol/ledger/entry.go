@@ -101,6 +101,7 @@ func (l *Ledger) buildDecision(p *proposal, result policy.Result) *pb.Entry {
 	}
 	if p.needsVotes() && result.Reason != pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED {
 		decision.Votes, decision.Panel = &messages.votes, p.panel.GetNumber()
+		decision.RaisedMinimums = !p.isObservation() && p.domain.Rule.RaisesMinimums()
 		// A waiver can name a lineage that the proposal's configuration has quarantined or removed.
 		if waived := l.findWaivedLineage(p.domain); !p.isObservation() && (p.domain.Rule.HasLineage(waived) || !l.getRules().ValidatesWaivers) {
 			decision.WaivedLineage = waived
@@ -145,6 +146,7 @@ func writeDecisionEntry(w *wire.Writer, entry *pb.Entry, p *proposal) {
 	if decision.RestrictionIndex != nil { // An optional field is written even if it is 0.
 		w.Encoded = protowire.AppendVarint(protowire.AppendTag(w.Encoded, 16, protowire.VarintType), decision.GetRestrictionIndex())
 	}
+	w.WriteUint64(30, protowire.EncodeBool(decision.GetRaisedMinimums()))
 	w.WriteUint64(40, uint64(decision.GetCanaryOutcome()))
 	w.EndMessage(start)
 

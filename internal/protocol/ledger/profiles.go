@@ -11,9 +11,17 @@ func (l *Ledger) selectCommitRules() {
 	}
 }
 
-// hasLostProfile reports whether the configuration in force, unlike the pinned one, has no profile in force for the proposal:
-// its domain has none, or no longer has the change.
+// hasSoundProfile reports whether the domain, which may be nil, has a profile in force that can commit.
+func (l *Ledger) hasSoundProfile(d *domain) bool {
+	return l.isCalibrated(d) && d.Rule.GetDefect() == nil
+}
+
+// hasLostProfile reports whether the proposal's profile has a defect since the upgrade, or whether the configuration in force,
+// unlike the pinned one, has no sound profile for the proposal: its domain has none, or no longer has the change.
 func (l *Ledger) hasLostProfile(p *proposal) bool {
+	if p.domain.Rule.GetDefect() != nil {
+		return true
+	}
 	if p.configuration == l.current || !l.getRules().RequiresCurrentProfile {
 		return false
 	}
@@ -22,5 +30,5 @@ func (l *Ledger) hasLostProfile(p *proposal) bool {
 		return true
 	}
 	current := l.current.findDomain(l.log.MatchDomain(change))
-	return !l.isCalibrated(current) || current.Name != p.domain.Name
+	return !l.hasSoundProfile(current) || current.Name != p.domain.Name
 }

@@ -70,6 +70,65 @@ func TestStoredProfileLeavesNoRoomToExceedABudget(t *testing.T) {
 	startWithStoredProfile(t, signingtest.Verifier{}).decideWithStoredProfile()
 }
 
+func TestVerifierAppliesTheMinimumsOfTheEntrysBlock(t *testing.T) {
+	h := startWithStoredProfile(t, signingtest.Verifier{})
+	h.decideWithStoredProfile()
+	for _, logged := range h.entries {
+		if logged.Entry.GetDecision().GetOutcome() != committed {
+			continue
+		}
+		index := logged.Entry.GetIndex()
+		decision, expectedMinimum := require.Value(h.verifier.VerifyCertificate(h.buildReceipt(index))), uint64(3)
+		if decision.GetProposal().GetIdempotencyKey() == "version 4" {
+			expectedMinimum = 2
+			decision.Entry.Decision.RaisedMinimums = true
+			_, err := h.verifier.VerifyEntry(decision.Entry)
+			require.ErrorContains(t, err, "the commit rule gives OUTCOME_ESCALATED")
+		}
+		requireEqual(t, fmt.Sprint("minimum of entry ", index), decision.Rule.GetMinimum(0), expectedMinimum)
+	}
+}
+
+func TestDefectiveStoredProfileCommitsNothingFromVersion5(t *testing.T) {
+	spellSource := func(userCount int) func(*pb.Genesis) {
+		return func(source *pb.Genesis) {
+			for index, validator := range source.GetConfiguration().GetValidators()[:userCount] {
+				validator.Sources = []string{[]string{"wiki", "Wiki", "WIKI", "wikI"}[index%4]}
+			}
+		}
+	}
+	for name, test := range map[string]struct {
+		commits    bool
+		edit       func(*pb.Genesis)
+		provenance string
+	}{
+		"whole sample":                   {true, spellSource(0), "votes.csv"},
+		"reduced sample":                 {false, spellSource(0), "votes.csv; --min-distance 0.2"},
+		"split source below a threshold": {true, spellSource(4), "votes.csv"},
+		"split source of all validators": {false, spellSource(16), "votes.csv"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fixture := newFixture(16, test.edit)
+			for _, profile := range fixture.Log.Genesis.GetConfiguration().GetProfiles() {
+				profile.DrawCount, profile.Provenance, profile.DeltaPpb, profile.EpsilonPpb = 1, test.provenance, 12_000_000, 12_000_000
+			}
+			h := startInVersion(t, editLineages(fixture, func(*pb.LineageProfile) {}), version4)
+			h.queueVote(h.online, h.startVoting("version 4", "a"), newEndorsement(""))
+			h.requireDecision(h.executeBlock(0), committed, 0)
+			id := h.startVoting("pending at the upgrade", "b")
+			h.blockVersion = signing.ProtocolVersion
+			h.queueVote(h.online, id, newEndorsement(""))
+			if test.commits {
+				h.requireDecision(h.executeBlock(0), committed, 0)
+				return
+			}
+			h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED)
+			h.queueEvidence(h.admitAttempt(0, h.newAttempt(newProposal("version 5", "c"), 60_000)))
+			h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED)
+		})
+	}
+}
+
 func TestPendingProposalCommitsOnlyWhileItsDomainIsCalibrated(t *testing.T) {
 	editPolicy := func(h *harness, edit func(*pb.Policy)) *pb.Operation {
 		revised := proto.CloneOf(h.Log.FindDomain("firewall").Policy.Source)

@@ -130,12 +130,33 @@ func TestRefusalsOfOneClientShowNoFailingDomain(t *testing.T) {
 
 func TestProfileFromAReducedSampleIsAProblem(t *testing.T) {
 	for provenance, isProblem := range map[string]bool{"votes.csv; --min-distance 0.2": true, "votes.csv": false} {
-		log := genesistest.New(4, signing.Ed25519Verifier{}).Log
-		profile := log.FindDomain("access").Rule.Profile
-		profile.DrawCount, profile.Provenance = 1, provenance
+		source := genesistest.New(4, signing.Ed25519Verifier{}).Log.Genesis
+		profile := source.GetConfiguration().GetProfiles()[0]
+		profile.DrawCount, profile.Provenance, profile.DeltaPpb, profile.EpsilonPpb = 1, provenance, 12_000_000, 12_000_000
+		log, err := genesis.New(source, signing.Ed25519Verifier{})
+		if err != nil {
+			t.Fatal(err)
+		}
 		problems := CollectCluster(t.Context(), mockSource{log, nil, 0}, time.Minute).ListProblems()
 		if strings.Contains(strings.Join(problems, ""), "declog sample votes access") != isProblem || len(problems) > 1 {
 			t.Errorf("with the provenance %q, the problems are %q", provenance, problems)
+		}
+	}
+}
+
+func TestStoredProfileThatMayCountMissingVotesIsAProblem(t *testing.T) {
+	for _, test := range []struct{ isStored, hasUnusableVotes bool }{{true, true}, {true, false}, {false, true}} {
+		log := genesistest.New(4, signing.Ed25519Verifier{}).Log
+		profile := log.FindDomain("access").Rule.Profile
+		if test.isStored {
+			profile.Lineages[0].UnusableRemainder = profile.GetUnusableVotes()
+		}
+		if profile.UnusableVotes = nil; test.hasUnusableVotes {
+			profile.UnusableVotes = &pb.Histogram{Weights: []uint64{0, 1}, Counts: []uint64{999, 1}}
+		}
+		problems := CollectCluster(t.Context(), mockSource{log, nil, 0}, time.Minute).ListProblems()
+		if strings.Contains(strings.Join(problems, ""), "a failed call of a judge may have lowered") != (test.isStored && test.hasUnusableVotes) {
+			t.Errorf("with %+v, the problems are %q", test, problems)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -53,8 +54,8 @@ type Domain struct {
 	usable validatorset.Set
 	// unanimousLineages have no spare member above their minimum.
 	unanimousLineages []string
-	// hasReducedSample is the result of policy.IsFromReducedSample.
-	hasReducedSample bool
+	// mayCountMissingVotes is the result of policy.MayCountMissingVotes.
+	mayCountMissingVotes bool
 	// sufficientWaiver is the result of findSufficientWaiver.
 	sufficientWaiver string
 }
@@ -69,7 +70,7 @@ func (a assessor) assessDomain(source *genesis.Domain) Domain {
 	if rule := source.Rule; rule != nil {
 		domain.Threshold, domain.TotalWeight, domain.ProfileExpiresAtMs = rule.Threshold, rule.TotalWeight, rule.Profile.GetExpiresAtMs()
 		domain.usable, domain.Margin = usable, rule.GetMargin(usable)
-		domain.ZeroMinimumLineages, domain.hasReducedSample = rule.ListZeroMinimums(), policy.IsFromReducedSample(rule.Profile)
+		domain.ZeroMinimumLineages, domain.mayCountMissingVotes = rule.ListZeroMinimums(), policy.MayCountMissingVotes(rule.Profile)
 		for index, lineage := range rule.Lineages {
 			minimum := rule.GetMinimum(index)
 			if minimum > rule.GetMaxMinimum(lineage.Members) {
@@ -122,6 +123,10 @@ func (a assessor) selectState(domain Domain, rule *policy.Rule) (state, cause, n
 		return DomainObserved, "nothing commits, and gateways pass its calls", "draw and label a sample, and install a profile; see `declog sample --help`"
 	case rule == nil:
 		return DomainUncalibrated, "no profile matches its policy and the validators", calibrateStep
+	case errors.Is(rule.GetDefect(), policy.ErrReducedSample):
+		return DomainUncalibrated, rule.GetDefect().Error(), fmt.Sprintf("run `declog sample votes %s`, and sign `declog governance draft --votes`", domain.Name)
+	case rule.GetDefect() != nil:
+		return DomainUncalibrated, rule.GetDefect().Error(), "give each lineage and source one spelling, then " + calibrateStep
 	case !rule.IsInForce(a.status.GetLedgerTimeMs()):
 		return DomainExpired, "its profile expired at " + formatTime(domain.ProfileExpiresAtMs), calibrateStep
 	case a.status.GetArchive().GetHotWindowFull():

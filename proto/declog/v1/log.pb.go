@@ -1242,6 +1242,8 @@ type Decision struct {
 	EvidenceSummary []byte `protobuf:"bytes,15,opt,name=evidence_summary,json=evidenceSummary,proto3" json:"evidence_summary,omitempty"`
 	// With ESCALATION_REASON_RESTRICTED, the index of the entry that placed the restriction.
 	RestrictionIndex *uint64 `protobuf:"varint,16,opt,name=restriction_index,json=restrictionIndex,proto3,oneof" json:"restriction_index,omitempty"`
+	// Set in an entry with votes if its block, of version 5 or later, applied a higher lineage minimum than the profile states.
+	RaisedMinimums bool `protobuf:"varint,30,opt,name=raised_minimums,json=raisedMinimums,proto3" json:"raised_minimums,omitempty"`
 	// With OUTCOME_CANARY, the outcome that a real proposal would have had.
 	CanaryOutcome Outcome `protobuf:"varint,40,opt,name=canary_outcome,json=canaryOutcome,proto3,enum=declog.v1.Outcome" json:"canary_outcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1388,6 +1390,13 @@ func (x *Decision) GetRestrictionIndex() uint64 {
 		return *x.RestrictionIndex
 	}
 	return 0
+}
+
+func (x *Decision) GetRaisedMinimums() bool {
+	if x != nil {
+		return x.RaisedMinimums
+	}
+	return false
 }
 
 func (x *Decision) GetCanaryOutcome() Outcome {
@@ -1872,7 +1881,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"governance\x18\a \x01(\v2\x15.declog.v1.GovernanceR\n" +
 	"governance\x12G\n" +
 	"\rconfiguration\x18\b \x01(\v2!.declog.v1.ConfigurationReferenceR\rconfiguration\x12,\n" +
-	"\x05claim\x18( \x01(\v2\x16.declog.v1.ClaimRecordR\x05claim\"\xed\x05\n" +
+	"\x05claim\x18( \x01(\v2\x16.declog.v1.ClaimRecordR\x05claim\"\x96\x06\n" +
 	"\bDecision\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.declog.v1.OutcomeR\aoutcome\x12H\n" +
@@ -1891,7 +1900,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x05panel\x18\r \x01(\rR\x05panel\x12%\n" +
 	"\x0ewaived_lineage\x18\x0e \x01(\tR\rwaivedLineage\x12)\n" +
 	"\x10evidence_summary\x18\x0f \x01(\fR\x0fevidenceSummary\x120\n" +
-	"\x11restriction_index\x18\x10 \x01(\x04H\x00R\x10restrictionIndex\x88\x01\x01\x129\n" +
+	"\x11restriction_index\x18\x10 \x01(\x04H\x00R\x10restrictionIndex\x88\x01\x01\x12'\n" +
+	"\x0fraised_minimums\x18\x1e \x01(\bR\x0eraisedMinimums\x129\n" +
 	"\x0ecanary_outcome\x18( \x01(\x0e2\x12.declog.v1.OutcomeR\rcanaryOutcomeB\x14\n" +
 	"\x12_restriction_index\"\xbf\x01\n" +
 	"\tVoteTable\x12\x1f\n" +

@@ -84,7 +84,8 @@ func buildGovernedLog(t *testing.T) *logBuilder {
 	disputed := buildVotes(validatorset.NewRange(threshold), validatorset.New(63))
 	disputed.Citations[len(disputed.Citations)-1].ConfirmedBy = encodeRange(threshold)
 	b.appendPending(firstCommit).Votes = disputed
-	b.appendCommit()
+	unanimous := buildVotes(validatorset.NewRange(64), validatorset.Set{}) // A rejection budget of 0 requires the whole lineage.
+	b.appendCommit().Decision.Votes = unanimous
 
 	draft, err := b.getState().DraftSuspension("", domain.Name)
 	require.NoError(t, err)
@@ -93,7 +94,7 @@ func buildGovernedLog(t *testing.T) *logBuilder {
 	abort(escalated, pb.EscalationReason_ESCALATION_REASON_SUSPENDED)
 	b.appendSigned(&pb.Action{Body: &pb.Action_Resolution{Resolution: &pb.Resolution{EscalationIndex: suspendedEscalation, Proposal: escalated.SignedProposal.Proposal}}})
 	b.appendChange(t, &pb.Operation{Body: &pb.Operation_Resume{Resume: b.suspensions[0]}})
-	b.appendCommit()
+	b.appendCommit().Decision.Votes = proto.CloneOf(unanimous)
 
 	b.appendChange(t, newScope("other-*"))
 	abort(b.appendPending(resumedCommit), pb.EscalationReason_ESCALATION_REASON_REVOKED)
@@ -115,6 +116,12 @@ func requireExample(t *testing.T, h *history.History, promise Promise, text stri
 			t.Errorf("violations of %s are %q, expected %q", promise, verdict.Examples, text)
 		}
 	}
+}
+
+func TestCommitThatMeetsOnlyTheStatedMinimumIsAViolation(t *testing.T) {
+	b := buildGovernedLog(t)
+	b.entries[resumedCommit].Decision.Votes = buildVotes(validatorset.NewRange(63), validatorset.Set{})
+	requireExample(t, b.buildHistory(), WithinBudgets, "lineage-7 endorses with weight 7, and its minimum is 8")
 }
 
 func TestGovernedLogPasses(t *testing.T) {

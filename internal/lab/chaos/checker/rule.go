@@ -134,9 +134,32 @@ func (r *rule) checkLineageBudgets(endorsers, rejecters members, waivedLineage s
 		if rejecting := r.sumWeight(r.lineages[name].intersect(rejecters)); rejecting > budgets.GetRejectionBudget() {
 			return fmt.Errorf("lineage %s rejects with weight %d, and its budget is %d", name, rejecting, budgets.GetRejectionBudget())
 		}
-		if endorsing := r.sumWeight(r.lineages[name].intersect(endorsers)); endorsing < budgets.GetMinimum() && name != waivedLineage {
-			return fmt.Errorf("lineage %s endorses with weight %d, and its minimum is %d", name, endorsing, budgets.GetMinimum())
+		if endorsing, minimum := r.sumWeight(r.lineages[name].intersect(endorsers)), r.findMinimum(budgets); endorsing < minimum && name != waivedLineage {
+			return fmt.Errorf("lineage %s endorses with weight %d, and its minimum is %d", name, endorsing, minimum)
 		}
 	}
 	return nil
+}
+
+// findMinimum returns the minimum that docs/reference/commit-rule.md requires from version 5 on, whatever the profile states.
+func (r *rule) findMinimum(budgets *pb.LineageProfile) uint64 {
+	var weights []uint64
+	for index, validator := range r.validators {
+		if validator.GetLineage() == budgets.GetLineage() && !validator.GetQuarantined() {
+			weights = append(weights, r.weights[index])
+		}
+	}
+	slices.Sort(weights)
+	sumLightest := func(count int) (sum uint64) {
+		for _, weight := range weights[:max(count, 0)] {
+			sum += weight
+		}
+		return sum
+	}
+	totalWeight := sumLightest(len(weights))
+	complement := totalWeight - min(budgets.GetRejectionBudget(), totalWeight)
+	if r.byzantineCount == 0 {
+		complement = min(complement, sumLightest(len(weights)-1))
+	}
+	return max(budgets.GetMinimum(), complement, sumLightest(min(2, len(weights)-max(r.byzantineCount, 1))))
 }
