@@ -133,7 +133,7 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged boo
 	if !l.confirmSignature(p) {
 		return false
 	}
-	result = l.applyRestrictions(p, p.applyAttemptLimit(result))
+	result = l.applyRestrictions(p, l.applyAttemptLimit(p, result))
 	l.appendDecision(p, l.markOmission(p, result))
 	l.trackDecision(p)
 	l.recordDecidedKey(p)

@@ -27,8 +27,9 @@ func (l *Ledger) limitAttempt(p *proposal, attempt *pb.Attempt) {
 }
 
 // applyAttemptLimit turns every result but a refusal into the escalation of a proposal that takes no votes.
-func (p *proposal) applyAttemptLimit(result policy.Result) policy.Result {
-	if p.isBeyondAttemptLimit && result.Outcome != pb.Outcome_OUTCOME_REFUSED {
+// Without a profile in force, verifiers accept only ESCALATION_REASON_UNCALIBRATED.
+func (l *Ledger) applyAttemptLimit(p *proposal, result policy.Result) policy.Result {
+	if p.isBeyondAttemptLimit && l.isCalibrated(p.domain) && result.Outcome != pb.Outcome_OUTCOME_REFUSED {
 		return policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT}
 	}
 	return result

@@ -74,3 +74,18 @@ func TestProposalBeyondTheLimitTakesNoVotesWithoutNewerEvidence(t *testing.T) {
 		}
 	}
 }
+
+func TestProposalBeyondTheLimitIsUncalibratedOnceItsProfileExpires(t *testing.T) {
+	const validityMs = 5000
+	fixture := newFixture(4)
+	for _, profile := range fixture.Log.Genesis.GetConfiguration().GetProfiles() {
+		profile.ExpiresAtMs = startTimeMs + validityMs
+	}
+	h := startInVersion(t, editLineages(fixture, func(*pb.LineageProfile) {}), signing.ProtocolVersion)
+	h.commitDependent("orders")
+	h.useUpAttempts("orders")
+	id := h.admitWithEvidence("orders", h.attestItem("orders"))
+	h.executeBlock(0)
+	requireEqual(t, "NeedsVotes", h.requirePending(id).NeedsVotes(), true)
+	h.requireDecision(h.runFor(validityMs), escalated, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED)
+}
