@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -79,19 +78,5 @@ func TestVotesOfABacklogKeepTheDiskWithinTheHotWindow(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4, retention: longRetention})
 		knownbug.ExpectFailure(t, "V5-113", s.checkDiskDuringBacklog(tinyHotBytes, false), "bytes of disk")
-	})
-}
-
-func TestValidatorWithAProofOfASecondHistoryAdmitsNothing(t *testing.T) {
-	runWithoutHeal(t, func(s *simulation) {
-		d := s.stopHolder(committee{validatorCount: 7, byzantineCount: 1}, true, 6)
-		d.startHolder()
-		s.runFor(commitDeadline)
-		require.ErrorContains(t, d.proofs[d.others[0]], "second history")
-		var violation error
-		if d.others[0].process.replica.GetIngress().CheckCapacity() == nil {
-			violation = errors.New("the validator admits proposals")
-		}
-		knownbug.ExpectFailure(t, "V4-60", violation, "admits proposals")
 	})
 }

@@ -98,14 +98,14 @@ func DeliverEpochs(ctx context.Context, key signing.PrivateKey, address string, 
 type Receiver struct {
 	known     *genesis.Log
 	onReceive func(*genesis.Log, bool)
-	onFork    func(error)
+	onFork    func(error, *pb.QuorumCertificate)
 	tlsConfig *tls.Config
 	slots     chan struct{}
 }
 
 // NewReceiver returns a Receiver that passes the start of the latest verified epoch of each delivery to onReceive,
-// and genesis.ErrConflictingEpochEnds to onFork.
-func NewReceiver(key signing.PrivateKey, known *genesis.Log, onReceive func(latest *genesis.Log, hasSenderDeparted bool), onFork func(error)) (*Receiver, error) {
+// and genesis.ErrConflictingEpochEnds, with the certificate of the conflicting proof, to onFork.
+func NewReceiver(key signing.PrivateKey, known *genesis.Log, onReceive func(latest *genesis.Log, hasSenderDeparted bool), onFork func(error, *pb.QuorumCertificate)) (*Receiver, error) {
 	config, err := identity.NewServerConfig(key, acceptAnyKey)
 	if err != nil {
 		return nil, err
@@ -141,12 +141,21 @@ func (r *Receiver) ServeConnection(ctx context.Context, conn net.Conn) error {
 	}
 	latest, err := r.known.OpenEpochs(chain.GetProofs()...)
 	if errors.Is(err, genesis.ErrConflictingEpochEnds) {
-		r.onFork(err)
+		r.onFork(err, r.findConflictingProof(chain).GetCertificate())
 	} else if err == nil && latest.GetEpoch() > r.known.GetEpoch() {
 		tlsConn, isTLS := conn.(*tls.Conn)
 		r.onReceive(latest, isTLS && hasDeparted(latest, identity.GetPeerKey(new(tlsConn.ConnectionState()))))
 	}
 	return err
+}
+
+func (r *Receiver) findConflictingProof(chain *pb.EpochChain) *pb.EpochProof {
+	for _, proof := range chain.GetProofs() {
+		if _, err := r.known.OpenEpochs(proof); errors.Is(err, genesis.ErrConflictingEpochEnds) {
+			return proof
+		}
+	}
+	return nil
 }
 
 func readMessage(conn net.Conn, message proto.Message, maxBytes int64) error {

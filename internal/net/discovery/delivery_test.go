@@ -7,6 +7,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -34,7 +35,7 @@ func TestDeliveryExtendsTheSameHistoryAndReportsAnother(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var receivedEpoch uint64
 			isForked, key := false, signing.GenerateKey()
-			receiver := require.Value(NewReceiver(key, buildLog(test.receiver), func(latest *genesis.Log, _ bool) { receivedEpoch = latest.GetEpoch() }, func(error) { isForked = true }))
+			receiver := require.Value(NewReceiver(key, buildLog(test.receiver), func(latest *genesis.Log, _ bool) { receivedEpoch = latest.GetEpoch() }, func(_ error, certificate *pb.QuorumCertificate) { isForked = certificate != nil }))
 			listener, served := require.Value(tls.Listen("tcp", "127.0.0.1:0", receiver.GetTLSConfig())), make(chan error)
 			defer listener.Close()
 			go func() { served <- receiver.ServeConnection(t.Context(), require.Value(listener.Accept())) }()

@@ -71,4 +71,6 @@ type Config struct {
 	IsRestart bool
 	// CheckReadiness returns an ErrUnavailable unless the replica is up to date with a chain that makes progress.
 	CheckReadiness func() error
+	// CheckSingleHistory returns an error once the replica has a proof of a second history. CheckReadiness includes it.
+	CheckSingleHistory func() error
 }

@@ -166,7 +166,7 @@ func (in *Ingress) Submit(submission *Submission, waiter Waiter) (cancel func())
 // attestedAtMs is the result of search.FindAttestedTimeMs. It runs done on the loop, at once if the retry bound is recent.
 func (in *Ingress) ConfirmUndecided(attempt *pb.Attempt, proposalID signing.Digest, attestedAtMs int64, done func(isUndecided bool)) {
 	isBoundCorrect := attempt.GetUndecidedAtMs() == search.ComputeRetryBoundMs(attempt.GetSignedProposal().GetProposal(), attestedAtMs)
-	if !isBoundCorrect || checkRetryBound(in.config.Log, attempt, in.config.Finalized.GetTimeMs()) != nil {
+	if !isBoundCorrect || checkRetryBound(in.config.Log, attempt, in.config.Finalized.GetTimeMs()) != nil || in.config.CheckSingleHistory() != nil {
 		done(false)
 		return
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/net/discovery"
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const (
@@ -73,14 +74,14 @@ func (n *node) deliverEpochsTo(ctx context.Context, peer int) bool {
 	return isAnyCurrent.Load()
 }
 
-// handleEpochFork reports a second proof of a known epoch. It stops nothing, because the keys of an earlier committee suffice to sign one.
-func (n *node) handleEpochFork(cause error) {
+// handleEpochFork reports a second proof of a known epoch.
+func (n *node) handleEpochFork(cause error, certificate *pb.QuorumCertificate) {
 	proof := fmt.Errorf("%w: %w", consensus.ErrForked, cause)
 	if n.forks != nil { // Inspect has no record.
 		n.forks.addProof(proof)
 	}
 	if backend := n.backend.Load(); backend != nil {
-		backend.Post(func() { backend.Replica.RecordFork(proof) })
+		backend.Post(func() { backend.Replica.HandleEpochFork(proof, certificate) })
 	}
 }
 

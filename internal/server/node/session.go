@@ -106,7 +106,7 @@ func (n *node) runSession(ctx context.Context) error {
 			endSession(err)
 		},
 		DroppedPanels: &n.earlierSessions.droppedPanels, DroppedRequests: &n.earlierSessions.droppedRequests,
-		EndEpoch: n.handleEpochProof, ReportFork: n.forks.addProof, ObserveEntries: n.observeEntries,
+		EndEpoch: n.handleEpochProof, ReportFork: n.forks.addProof, ForkCertificate: n.forks.certificate.Load(), ObserveEntries: n.observeEntries,
 	}
 	listener, err := net.Listen("tcp", n.config.PeerListen)
 	if err != nil {

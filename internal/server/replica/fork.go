@@ -2,8 +2,10 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/statesync"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -50,7 +52,24 @@ func (r *Replica) halt(cause error) {
 func (r *Replica) announceFork() {
 	if r.haltCause != nil || r.core.CheckFork() != nil {
 		r.forks.AnnounceCertificate(r.heldCertificate)
+	} else if proof := r.forks.GetProof(); proof != nil { // A peer may have been down while the holder ran.
+		r.forks.AnnounceCertificate(proof.Certificate)
 	}
+}
+
+// HandleEpochFork takes a second proof of a known epoch. cause wraps consensus.ErrForked, and certificate is that of the proof.
+func (r *Replica) HandleEpochFork(cause error, certificate *pb.QuorumCertificate) {
+	r.core.RecordFork(cause)
+	r.forks.HandleEpochEnd(certificate)
+}
+
+// checkSingleHistory returns an error once the replica has a statesync.ForkProof. It then admits and checks nothing.
+// It continues to order blocks, because the reads with which operators compare the histories need a read barrier.
+func (r *Replica) checkSingleHistory() error {
+	if proof := r.forks.GetProof(); proof != nil {
+		return fmt.Errorf("%w: it admits nothing, because %w; check the log with 'declog audit --receipt' (docs/operations/backup.md)", ingress.ErrUnavailable, proof)
+	}
+	return nil
 }
 
 func (r *Replica) reportFork(proof error) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
@@ -23,7 +24,7 @@ func (r *Replica) checkReadiness() error {
 	if r.isDraining {
 		return errDraining
 	}
-	if err := r.ingress.CheckOverflow(); err != nil {
+	if err := cmp.Or(r.checkSingleHistory(), r.ingress.CheckOverflow()); err != nil {
 		return err
 	}
 	err := r.checkProgress()

@@ -84,6 +84,8 @@ type Config struct {
 	Fail func(error)
 	// ReportFork, if not nil, receives the description of each proof that the log has a second history.
 	ReportFork func(proof error)
+	// ForkCertificate is that of a statesync.ForkProof that an earlier run has reported, or nil.
+	ForkCertificate *pb.QuorumCertificate
 	// EndEpoch delivers the proof of the next epoch. The owner must stop the loop, save the proof and start anew.
 	EndEpoch func(*pb.EpochProof)
 	// ObserveEntries, if not nil, receives the entries of each block that is executed after the replica has caught up.

@@ -71,9 +71,6 @@ func (r *Replica) runWhenPersisted(effect consensus.Persist, callback func()) {
 	})
 }
 
-// RecordFork is consensus.Core.RecordFork.
-func (r *Replica) RecordFork(cause error) { r.core.RecordFork(cause) }
-
 // checkRecovery returns the reason for which the replica signs nothing, or nil.
 func (r *Replica) checkRecovery() error {
 	if r.haltCause != nil {

@@ -42,7 +42,7 @@ func (r *Replica) restoreState() (*pb.ArchiveProgress, error) {
 	}
 	r.transfer, r.shardRepair = statesync.NewTransfer(syncConfig), statesync.NewShardRepair(syncConfig)
 	r.history = statesync.NewHistoryRepair(syncConfig, r.transfer, r.shardRepair)
-	r.forks = statesync.NewForkProver(syncConfig, r.transfer)
+	r.forks = statesync.NewForkProver(syncConfig, r.transfer, config.ForkCertificate)
 	r.snapshots = statesync.NewSnapshots(syncConfig, r.transfer, r.shardRepair)
 	restored, progress, err := r.snapshots.Restore(config.Recovered.SnapshotParts)
 	if err != nil {
@@ -96,7 +96,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 		Archive: r.archive, Outbox: r.outbox, Panels: r.panels, Voter: r.voter, IsRestart: r.config.Recovered.Safety != nil, CheckReadiness: r.checkReadiness,
 		GetUnusablePeers: r.prober.getReport, GetRoundTrip: r.config.GetRoundTrip, GetFreeMemoryBytes: r.config.GetFreeMemoryBytes, BlockSpace: load.NewBlockSpaceQuota(),
 		MemoryBytes: r.config.MemoryBytes, CoreCount: r.config.CoreCount,
-		DroppedRequests: r.config.DroppedRequests,
+		DroppedRequests: r.config.DroppedRequests, CheckSingleHistory: r.checkSingleHistory,
 	}
 	r.ingress, r.actions, r.claims = ingress.New(ingressConfig), ingress.NewActionSubmitter(ingressConfig), ingress.NewClaimSubmitter(ingressConfig)
 	*content = ballotContent{
