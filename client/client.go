@@ -25,6 +25,8 @@ type Client struct {
 	log      *genesis.Log
 	verifier *verify.Verifier
 	pool     *pool
+	// connectionName is the client as which pool authenticates. It differs from name after WithIdentity.
+	connectionName string
 	// knownLogSize covers every entry that the client has verified.
 	knownLogSize  *atomic.Uint64
 	collector     *attestor.Collector
@@ -84,7 +86,7 @@ func New(log *genesis.Log, name string, key signing.PrivateKey, endpoints []stri
 		return nil, err
 	}
 	return &Client{
-		name: name, key: key, log: log.GetRoot(), verifier: verifier, pool: pool, knownLogSize: new(atomic.Uint64),
+		name: name, connectionName: name, key: key, log: log.GetRoot(), verifier: verifier, pool: pool, knownLogSize: new(atomic.Uint64),
 		collector: &attestor.Collector{}, configuration: &configurationCache{},
 	}, nil
 }

@@ -6,31 +6,49 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/store/search"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // These calls let several processes with one client key execute each change at most once, with the log as their only shared state.
-// None of them scans the log.
+// Only a lookup whose key is older than half of the idempotency window searches the log.
 
-// GetRecentByKey returns the decision on the client's proposal with an idempotency key. The error is ErrNotFound while
+// GetRecentByKey returns the decision on the client's latest proposal with an idempotency key. The error is ErrNotFound while
 // the proposal is pending, and once validators have evicted the key, which they may do after the idempotency window.
+// A client from WithIdentity gets ErrInvalid, and uses GetByIdempotencyKey instead.
 func (c *Client) GetRecentByKey(ctx context.Context, key string) (*verify.Decision, error) {
-	if key == "" {
-		return nil, errEmptyKey
-	}
-	return c.fetchDecision(ctx, c.buildKeyRequest(key), baseHedgeDelay)
+	return c.findByKey(ctx, key, func(ctx context.Context, request *pb.GetDecisionRequest) (*verify.Decision, error) {
+		return c.fetchDecision(ctx, request, baseHedgeDelay)
+	})
 }
 
 // WaitByKey returns the decision of GetRecentByKey as soon as it exists.
 func (c *Client) WaitByKey(ctx context.Context, key string) (*verify.Decision, error) {
-	if key == "" {
-		return nil, errEmptyKey
-	}
-	return c.waitForDecision(ctx, c.buildKeyRequest(key))
+	return c.findByKey(ctx, key, c.waitForDecision)
 }
 
-var errEmptyKey = fmt.Errorf("%w: the idempotency key is empty", ErrInvalid)
+// findByKey confirms an old result of fetch by a search, because one validator's receipt does not show that the key has no later use.
+func (c *Client) findByKey(ctx context.Context, key string, fetch func(context.Context, *pb.GetDecisionRequest) (*verify.Decision, error)) (*verify.Decision, error) {
+	if key == "" {
+		return nil, fmt.Errorf("%w: the idempotency key is empty", ErrInvalid)
+	}
+	if c.name != c.connectionName {
+		return nil, fmt.Errorf("%w: validators look up only the keys of client %q, whose connections client %q shares; use GetByIdempotencyKey", ErrInvalid, c.connectionName, c.name)
+	}
+	latest, err := fetch(ctx, c.buildKeyRequest(key))
+	if err != nil || !search.MayHaveLaterUse(c.GetLatestEpoch(), latest.Entry, time.Now().UnixMilli()) {
+		return latest, err
+	}
+	for decision, err := range c.Search(ctx, &pb.SearchQuery{Client: c.name, IdempotencyKey: key}, latest.Index) {
+		if err == nil {
+			latest = decision
+		} else if !errors.Is(err, ErrIncompleteSearch) {
+			return nil, err
+		}
+	}
+	return latest, nil
+}
 
 func (c *Client) buildKeyRequest(key string) *pb.GetDecisionRequest {
 	return &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_IdempotencyKey{IdempotencyKey: key}, KnownLogSize: c.knownLogSize.Load()}

@@ -82,7 +82,7 @@ func (c *Client) searchLog(ctx context.Context, query *pb.SearchQuery, firstInde
 			if position := slices.IndexFunc(merged.decisions, func(decision *verify.Decision) bool { return decision.Index >= examinedIndex }); position >= 0 {
 				merged.decisions, merged.nextIndex = merged.decisions[:position], examinedIndex
 			}
-			decisions, err := c.removeOtherDomains(ctx, merged.decisions, query)
+			decisions, err := c.selectInDomain(ctx, merged.decisions, query)
 			if err != nil {
 				yield(nil, err)
 				return
@@ -104,7 +104,7 @@ func (c *Client) searchLog(ctx context.Context, query *pb.SearchQuery, firstInde
 }
 
 // mergeSearchPages returns the union of pages, up to the index that all have examined or beyond which they have no log.
-// Its firstRetainedIndex is the lowest that quorum pages do not exceed.
+// It has each validator's copy of a decision. Its firstRetainedIndex is the lowest that quorum pages do not exceed.
 func mergeSearchPages(pages []searchPage, quorum int) searchPage {
 	slices.SortFunc(pages, func(a, b searchPage) int { return cmp.Compare(b.firstRetainedIndex, a.firstRetainedIndex) })
 	merged := searchPage{nextIndex: math.MaxUint64, examinedIndex: math.MaxUint64, firstRetainedIndex: pages[max(len(pages)-quorum, 0)].firstRetainedIndex}
@@ -117,7 +117,6 @@ func mergeSearchPages(pages []searchPage, quorum int) searchPage {
 	}
 	merged.decisions = slices.DeleteFunc(merged.decisions, func(decision *verify.Decision) bool { return decision.Index >= merged.nextIndex })
 	slices.SortFunc(merged.decisions, func(a, b *verify.Decision) int { return cmp.Compare(a.Index, b.Index) })
-	merged.decisions = slices.CompactFunc(merged.decisions, func(a, b *verify.Decision) bool { return a.Index == b.Index })
 	return merged
 }
 
@@ -151,27 +150,6 @@ func (c *Client) fetchSearchPage(ctx context.Context, request *pb.SearchRequest)
 		}
 	}
 	return mergeSearchPages(selected, quorum), nil
-}
-
-// removeOtherDomains removes the decisions, and the resolutions of escalations, that are not in query.Domain, unless that is empty.
-func (c *Client) removeOtherDomains(ctx context.Context, decisions []*verify.Decision, query *pb.SearchQuery) ([]*verify.Decision, error) {
-	var kept []*verify.Decision
-	for _, decision := range decisions {
-		if query.GetDomain() != "" && decision.Entry.GetDecision() != nil && !isInDomain(decision, query) {
-			continue
-		}
-		if resolution := decision.GetAction().GetResolution(); resolution != nil && query.GetDomain() != "" {
-			// If retention has deleted the escalation, the resolution may match.
-			escalation, err := c.GetByIndex(ctx, resolution.GetEscalationIndex())
-			if err != nil && !errors.Is(err, ErrNotFound) {
-				return nil, err
-			} else if err == nil && !isInDomain(escalation, query) {
-				continue
-			}
-		}
-		kept = append(kept, decision)
-	}
-	return kept, nil
 }
 
 func (c *Client) requestSearchPage(ctx context.Context, target *endpoint, request *pb.SearchRequest, knownLogSize uint64) (searchPage, error) {

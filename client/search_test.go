@@ -222,3 +222,17 @@ func TestSearchSelectsTheDomainItselfIfAValidatorIgnoresIncludesUnmatched(t *tes
 		t.Errorf("Search gave %v, expected entry 1", indexes)
 	}
 }
+
+func TestLiarCannotAnswerAReusedKeyWithItsEarlierDecision(t *testing.T) {
+	t.Parallel()
+	shared := newMockLog()
+	for _, resource := range []string{"earlier", "later"} {
+		request := newRequest(resource)
+		request.IdempotencyKey = "nightly"
+		shared.decide(&pb.SubmitRequest{SignedProposal: getFixture().SignProposal(require.Value(request.BuildProposal(genesistest.ClientName)), 1)})
+	}
+	c, _ := startCluster(t, shared, answerHonestly, answerHonestly, answerHonestly) // The mock answers each key with entry 0.
+	if decision := require.Value(c.GetRecentByKey(newContext(t, testTimeout), "nightly")); decision.Index != 1 {
+		t.Errorf("the key gave entry %d, expected 1", decision.Index)
+	}
+}

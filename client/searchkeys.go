@@ -14,7 +14,7 @@ import (
 var ErrAmbiguousKey = errors.New("idempotency key has several decisions")
 
 // GetByIdempotencyKey returns the decision on the proposal with key of the client clientName, or of this client if that is empty.
-// It returns ErrNotFound if the log has none, also while the proposal is pending. Another client's key needs the reader role.
+// It returns ErrNotFound if the log has none, also while the proposal is pending. If the key has an earlier decision, it waits for the pending one. Another client's key needs the reader role.
 func (c *Client) GetByIdempotencyKey(ctx context.Context, clientName, key string) (*verify.Decision, error) {
 	if key == "" {
 		return nil, fmt.Errorf("%w: the idempotency key is empty", ErrInvalid)

@@ -344,3 +344,63 @@ func TestRetryFindsAPostdatedDecisionOfAnEarlierVersion(t *testing.T) {
 		}
 	})
 }
+
+// submitOnce returns the answer of n to one submission.
+func (n *node) submitOnce(message *pb.SubmitRequest) (index uint64, answer error) {
+	obstacle := errors.New("the submission has no answer")
+	admitter := n.process.replica.GetIngress()
+	submission, err := admitter.Prepare(message)
+	if err != nil {
+		return 0, err
+	}
+	admitter.Submit(submission, ingress.Waiter{OnDone: func(decidedIndex uint64, err error) { index, answer, obstacle = decidedIndex, err, nil }})
+	n.runUntil(commitDeadline, pollInterval, func() error { return obstacle })
+	return index, answer
+}
+
+func TestRetryWhoseDecisionRetentionHasDeletedIsRefused(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: offlineRetention})
+		deleted := s.requireCommit()
+		stopLoad := s.startSteadyLoad(archiveLoadInterval)
+		s.runFor(3 * offlineRetention)
+		stopLoad()
+		s.runUntilAnswered()
+		for _, n := range s.nodes {
+			_, err := n.submitOnce(deleted.buildMessage())
+			require.ErrorIs(t, err, ingress.ErrInvalid)
+			require.ErrorContains(t, err, "retention has deleted")
+		}
+		oldMs, retainedMs := deleted.createdAtMs, startTimeMs+(s.now-offlineRetention/2).Milliseconds()
+		if s.isConfirmedUndecided("a", oldMs, oldMs) || !s.isConfirmedUndecided("a", retainedMs, retainedMs) {
+			s.failf("a checker must confirm the bound %d, and not %d", retainedMs, oldMs)
+		}
+		var violation error
+		if s.isConfirmedUndecided("a", 0, 0) {
+			violation = errors.New("a checker confirms a proposal without a time")
+		}
+		knownbug.ExpectFailure(t, "V5-49", violation, "without a time")
+	})
+}
+
+func TestValidatorThatRestoresItsEntriesGivesNoFinalRefusal(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, snapshotInterval: 8})
+		committed, n := s.requireCommit(), s.nodes[3]
+		s.runFor(10 * time.Second)
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool { return message.GetSyncRequest().GetEntries() != nil }
+		n.eraseDisk()
+		n.blockDelay = time.Second
+		n.start()
+		s.runFor(5 * time.Second)
+		message := committed.buildMessage()
+		message.Evidence.Contents = nil // Like the signature of a former attestor, this fails the admission of the evidence.
+		_, err := n.submitOnce(message)
+		require.ErrorContains(t, err, "restoring entries")
+		s.network.dropsMessage = nil
+		n.runUntilRepaired()
+		if index, err := n.submitOnce(message); err != nil || index != committed.receipt.GetEntry().GetIndex() {
+			s.failf("the retry gave index %d with error %v, expected its decision", index, err)
+		}
+	})
+}

@@ -62,6 +62,8 @@ type testCluster struct {
 	endpoints []string
 	client    *client.Client
 	generator *workload.Generator
+	// replaceDisks has, for each validator, a function that restarts it with an empty data directory.
+	replaceDisks []func()
 }
 
 func reserveAddresses(count int) []string {
@@ -82,6 +84,7 @@ func startClusterWith(t *testing.T, fixture *genesistest.Fixture, runningCount i
 	directory, addresses := t.TempDir(), reserveAddresses(8)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var nodes sync.WaitGroup
+	var replaceDisks []func()
 	t.Cleanup(func() { cancel(); nodes.Wait() })
 
 	genesisPath, peers := filepath.Join(directory, "genesis.json"), map[string]string{}
@@ -105,15 +108,23 @@ func startClusterWith(t *testing.T, fixture *genesistest.Fixture, runningCount i
 		if config.NewSimulation != nil {
 			runNode = node.Run
 		}
-		nodes.Go(func() {
-			if err := runNode(ctx, config, vfs.NewMem(), slog.New(slog.DiscardHandler)); err != nil {
-				t.Error(err)
-				cancel()
-			}
-		})
+		startNode := func() (stop func()) {
+			nodeCtx, cancelNode := context.WithCancel(ctx)
+			stopped := make(chan struct{})
+			nodes.Go(func() {
+				defer close(stopped)
+				if err := runNode(nodeCtx, config, vfs.NewMem(), slog.New(slog.DiscardHandler)); err != nil {
+					t.Error(err)
+					cancel()
+				}
+			})
+			return func() { cancelNode(); <-stopped }
+		}
+		stop := startNode()
+		replaceDisks = append(replaceDisks, func() { stop(); stop = startNode() })
 	}
 	cluster := &testCluster{
-		Fixture: fixture, ctx: ctx, endpoints: addresses[:runningCount],
+		Fixture: fixture, ctx: ctx, endpoints: addresses[:runningCount], replaceDisks: replaceDisks,
 		client:    require.Value(client.New(fixture.Log, genesistest.ClientName, fixture.ClientKey, addresses[:runningCount])),
 		generator: require.Value(workload.New(workload.Config{LogID: fixture.Log.ID, Signers: fixture.Attestors, NowMs: time.Now().UnixMilli()})),
 	}

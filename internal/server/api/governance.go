@@ -202,7 +202,7 @@ func (s *service) waitForResolution(ctx context.Context, escalationIndex uint64,
 		return index, err
 	}
 	isResolved := func(*Backend, *execution.View) bool {
-		return s.hasIndexedMatch(&pb.SearchQuery{ResolutionOf: &escalationIndex})
+		return s.hasIndexedMatch(ctx, &pb.SearchQuery{ResolutionOf: &escalationIndex})
 	}
 	if _, _, err := waitForView(ctx, s.config, waitMs, isResolved); err != nil {
 		return 0, err

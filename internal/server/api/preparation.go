@@ -41,7 +41,8 @@ func (s *service) prepareSubmission(ctx context.Context, backend *Backend, reque
 		err = s.scans.runLongScan(ctx, clientName, request)
 	}
 	if errors.Is(err, secrets.ErrSecret) {
-		err = submission.RefuseUnlessDecided(fmt.Errorf("%w: %w", ingress.ErrInvalid, err))
+		submission.RefuseUnlessDecided(fmt.Errorf("%w: %w", ingress.ErrInvalid, err))
+		err = nil
 	}
 	if err != nil {
 		ticket.Release()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"connectrpc.com/connect"
@@ -32,8 +33,15 @@ func (s *service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 		}
 		query.Client = client.Name
 	}
-	if request.GetEndIndex() == 0 && !s.hasIndexedMatch(query) {
+	if request.GetEndIndex() == 0 && !s.hasIndexedMatch(ctx, query) {
 		if err := s.barrier.requireCurrent(ctx, "log"); err != nil {
+			return nil, err
+		}
+	}
+	isKeyPending := false
+	if query.GetClient() != "" && query.GetIdempotencyKey() != "" {
+		var err error
+		if isKeyPending, _, err = s.checkKeyPending(ctx, query); err != nil {
 			return nil, err
 		}
 	}
@@ -58,6 +66,9 @@ func (s *service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 	if err != nil {
 		return nil, err
 	}
+	if isKeyPending && len(result.Indexes) > 0 { // The caller would take the earlier decision for that of the pending proposal.
+		return nil, newError(connect.CodeUnavailable, "a later proposal with the idempotency key of entry %d is pending", result.Indexes[0])
+	}
 	response := &pb.SearchResponse{NextIndex: result.NextIndex, EndIndex: endIndex, IncludesUnmatched: query.GetIncludesUnmatched()}
 	if index := backend.Replica.GetArchive().NewReader().GetFirstRetainedIndex(); index > request.GetFirstIndex() {
 		if oldest, err := backend.readEntry(ctx, index); err != nil || query.GetFirstTimeMs() <= oldest.GetLedgerTimeMs() ||
@@ -73,13 +84,27 @@ func (s *service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 }
 
 // hasIndexedMatch reports whether the only entry that can match query is known, so that later ones do not matter.
-func (s *service) hasIndexedMatch(query *pb.SearchQuery) bool {
+func (s *service) hasIndexedMatch(ctx context.Context, query *pb.SearchQuery) bool {
 	backend, view, err := getView(s.config)
 	if err != nil {
 		return false
 	}
-	_, isFound, err := backend.Replica.GetArchive().NewReader().FindIndexed(query, getLogSize(view))
-	return err == nil && isFound
+	entry, _, err := backend.findOnlyCandidate(ctx, query, getLogSize(view))
+	return err == nil && entry != nil
+}
+
+// findOnlyCandidate returns the only entry below endIndex that can match query, if the store's index has it.
+// Otherwise it returns nil, and the end of the entries that a search must examine.
+func (b *Backend) findOnlyCandidate(ctx context.Context, query *pb.SearchQuery, endIndex uint64) (_ *pb.Entry, searchEndIndex uint64, _ error) {
+	index, isFound, err := b.Replica.GetArchive().NewReader().FindIndexed(query, math.MaxUint64)
+	if err != nil || !isFound || index >= endIndex {
+		return nil, min(index, endIndex), err
+	}
+	entry, err := b.readEntry(ctx, index)
+	if errors.Is(err, archive.ErrPruned) || entry.GetClaim() != nil { // Equal claims, such as two failures of one attempt, share an ID.
+		return nil, endIndex, nil
+	}
+	return entry, 0, err
 }
 
 // appendReceipts ends the page after maxRangeBytes or at deadline, but not before its first match, because each receipt can take several
@@ -106,15 +131,12 @@ func appendReceipts(response *pb.SearchResponse, indexes []uint64, deadline time
 // searchLog examines entries from firstIndex until it has maxCount matches, reaches endIndex, or deadline has passed.
 func (b *Backend) searchLog(ctx context.Context, query *pb.SearchQuery, firstIndex, endIndex uint64, maxCount int, deadline time.Time) (archive.SearchResult, error) {
 	total := archive.SearchResult{NextIndex: endIndex}
-	limit, isFound, err := b.Replica.GetArchive().NewReader().FindIndexed(query, endIndex)
+	entry, limit, err := b.findOnlyCandidate(ctx, query, endIndex)
 	if err != nil {
 		return total, err
-	} else if isFound {
-		entry, err := b.readEntry(ctx, limit)
-		if err == nil && limit >= firstIndex && search.Matches(query, entry) {
-			total.Indexes = []uint64{limit}
-		}
-		return total, err
+	}
+	if entry != nil && entry.GetIndex() >= firstIndex && search.Matches(query, entry) {
+		total.Indexes = []uint64{entry.GetIndex()}
 	}
 	for next := firstIndex; next < limit; {
 		remainingCount := maxCount - len(total.Indexes)

@@ -1,12 +1,24 @@
 package api_test
 
 import (
+	"context"
+	"crypto/tls"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strconv"
 	"testing"
 
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/net/identity"
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -32,4 +44,56 @@ func TestSearchByDomainFindsAChangeThatItsMatchExcludes(t *testing.T) {
 			t.Errorf("query {%v} found %v, expected %v", query, indexes, expected)
 		}
 	}
+}
+
+func TestLiarHidesNoResultOfASearchByDomain(t *testing.T) {
+	t.Parallel()
+	c := startClusterWith(t, newFixture(true, func(source *pb.Genesis) { source.Configuration.ByzantineCount = 1 }), 4, 0)
+	c.waitForEntryEverywhere(t, c.applyOperations(newRegistration("added", "added", pb.Role_ROLE_READER)).Index) // Receipts now have excerpts.
+	request := c.newRequest(0, workload.Uncalibrated)
+	request.Change = &pb.Change{Action: "access.grant", Resource: "role/a", Content: `{"actions":["sts:AssumeRole"],"duration_hours":1,"principal":"b","reason":"","resources":["role/a"]}`}
+	grant := require.Value(c.client.Submit(c.ctx, request))
+	draft := require.Value(require.Value(c.client.GetGovernance(c.ctx)).DraftResolutions("test", []*verify.Decision{grant}, false))
+	draft.Signed.Signatures = c.SignAction(draft.Signed.GetAction(), "operator-0", "operator-1").GetSignatures()
+	denial := require.Value(c.client.SubmitAction(c.ctx, draft.Signed))
+
+	removeRoutes := func(certificates ...*pb.Certificate) {
+		for _, certificate := range certificates {
+			if excerpt := certificate.GetConfiguration(); excerpt != nil && certificate.GetEntry().GetDecision() != nil {
+				excerpt.Route, excerpt.RouteProof, excerpt.Policies = nil, nil, nil
+			}
+		}
+	}
+	honest, handlers := connectAs(t, genesistest.ClientName, c.endpoints[0]), http.NewServeMux()
+	relayProcedure(handlers, declogv1connect.DecisionServiceProveConsistencyProcedure, honest.ProveConsistency, func(*pb.ProveConsistencyResponse) {})
+	relayProcedure(handlers, declogv1connect.DecisionServiceSearchProcedure, honest.Search, func(r *pb.SearchResponse) { removeRoutes(r.GetCertificates()...) })
+	relayProcedure(handlers, declogv1connect.DecisionServiceGetDecisionProcedure, honest.GetDecision, func(r *pb.GetDecisionResponse) { removeRoutes(r.GetCertificate()) })
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set(rpc.ProtocolVersionHeader, strconv.Itoa(signing.ProtocolVersion))
+		handlers.ServeHTTP(response, request)
+	}))
+	server.TLS, server.EnableHTTP2 = &tls.Config{Certificates: require.Value(identity.NewClientConfig(c.ValidatorKeys[0], nil)).Certificates}, true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	for range 16 { // Each client orders the answers at random.
+		var indexes []uint64
+		misled := c.newClient(t, genesistest.ClientName, server.Listener.Addr().String(), c.endpoints[1])
+		for decision, err := range misled.Search(c.ctx, &pb.SearchQuery{Domain: "access", IncludesUnmatched: true}, 0) {
+			indexes = append(indexes, require.Value(decision, err).Index)
+		}
+		if expected := []uint64{grant.Index, denial.Index}; !slices.Equal(indexes, expected) {
+			t.Fatalf("the search found %v, expected %v", indexes, expected)
+		}
+	}
+}
+
+// relayProcedure answers procedure with the altered responses of call.
+func relayProcedure[Request, Response any](handlers *http.ServeMux, procedure string, call func(context.Context, *Request) (*Response, error), alter func(*Response)) {
+	handlers.Handle(procedure, connect.NewUnaryHandlerSimple(procedure, func(ctx context.Context, request *Request) (*Response, error) {
+		response, err := call(ctx, request)
+		if err == nil {
+			alter(response)
+		}
+		return response, err
+	}))
 }

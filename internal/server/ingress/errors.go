@@ -64,6 +64,8 @@ func MayFollowOwnEntry(err error) bool {
 
 var errRestoringEntries = fmt.Errorf("%w: it is restoring entries from its peers", ErrUnavailable)
 
+var errDeletedDecision = fmt.Errorf("%w: it may have a decision that is no longer in the log", ErrInvalid)
+
 var errEpochEnding = fmt.Errorf("%w: %w", ErrUnavailable, ledger.ErrEpochEnding)
 
 func newKeyConflict(index uint64) error {

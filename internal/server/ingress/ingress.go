@@ -95,6 +95,9 @@ func New(config Config) *Ingress {
 }
 
 func (in *Ingress) submit(submission *Submission, waiter Waiter) (cancel func()) {
+	if submission.refusal != nil && submission.decidedIndex == nil {
+		return in.confirmRefusal(submission, waiter)
+	}
 	admitted, evidence := in.admissions[submission.keyID], submission.evidence
 	submission.evidence = nil
 	if admitted != nil {

@@ -51,6 +51,22 @@ func (k *KeyIndex) findDecision(proposal *pb.Proposal) (*uint64, error) {
 	return index, err
 }
 
+// findProposal returns the index of the proposal's entry, or nil if the store's index covers the hot window and has none.
+func (k *KeyIndex) findProposal(proposalID signing.Digest) (*uint64, error) {
+	store := k.environment.Store
+	_, hadGap := store.GetEntryGap()
+	index, err := store.FindProposal(proposalID)
+	switch _, hasGap := store.GetEntryGap(); {
+	case err == nil:
+		return &index, nil
+	case !errors.Is(err, storage.ErrNotFound):
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	case hadGap || hasGap:
+		return nil, errRestoringEntries
+	}
+	return nil, nil
+}
+
 // findEntry returns the index of the entry with keyID, or nil if the idempotency window has none.
 // isSame reports whether getID returns the ID of the entry's proposal or action.
 func (k *KeyIndex) findEntry(keyID signing.Digest, getID func() signing.Digest) (_ *uint64, isSame bool, _ error) {

@@ -27,6 +27,7 @@ type retrySearch struct {
 	nextIndex, endIndex uint64
 	// undatedEndIndex is the index below which the search ignores the query's first time.
 	undatedEndIndex uint64
+	boundMs         int64
 	// isLocal is set once the object stores have failed. The disk may still have the entries.
 	isLocal, isCanceled bool
 	// decidedIndex is set if the log has the decision.
@@ -74,7 +75,9 @@ func (in *Ingress) planRetrySearch(attempt *pb.Attempt, proposalID signing.Diges
 	case isRecent:
 		index = min(index, undatedEndIndex)
 	}
-	return retrySearch{client: getClient(attempt), proposalID: proposalID, query: query, endIndex: index, undatedEndIndex: undatedEndIndex}, nil
+	return retrySearch{
+		client: getClient(attempt), proposalID: proposalID, query: query, endIndex: index, undatedEndIndex: undatedEndIndex, boundMs: attempt.GetUndecidedAtMs(),
+	}, nil
 }
 
 // runRetrySearch runs done, on the loop, once s is complete or has failed. It does not if s is canceled.
@@ -96,7 +99,11 @@ func (in *Ingress) runRetrySearch(s *retrySearch, done func(error)) {
 	in.retrySearchesByClient[s.client]++
 	remaining := *s
 	archive.Read(in.config.Archive, func(reader *archive.Reader) (archive.SearchResult, error) {
-		return in.advanceSearch(reader, remaining)
+		result, err := in.advanceSearch(reader, remaining)
+		if err == nil && len(result.Indexes) == 0 && result.NextIndex >= remaining.endIndex {
+			err = in.checkRetention(reader, remaining.boundMs)
+		}
+		return result, err
 	}, func(result archive.SearchResult, err error) {
 		in.retrySearchCount--
 		if in.retrySearchesByClient[s.client]--; in.retrySearchesByClient[s.client] == 0 {
@@ -110,6 +117,9 @@ func (in *Ingress) runRetrySearch(s *retrySearch, done func(error)) {
 			return
 		case errors.Is(err, archive.ErrUnavailable) && !s.isLocal:
 			s.isLocal = true
+		case errors.Is(err, errDeletedDecision):
+			done(err)
+			return
 		case err != nil:
 			done(fmt.Errorf("%w: search for an earlier decision: %s; %s", ErrUnavailable, err.Error(), s.getAdvice()))
 			return
@@ -140,6 +150,22 @@ func (in *Ingress) advanceSearch(reader *archive.Reader, s retrySearch) (archive
 	return reader.Search(s.query, s.nextIndex, s.endIndex, 1)
 }
 
+// checkRetention blocks. It follows a search without a result, and fails if that began among the entries that retention has deleted.
+// A bound of 0 passes, because every proposal without a time would otherwise be refused from the first deletion on.
+func (in *Ingress) checkRetention(reader *archive.Reader, boundMs int64) error {
+	halfWindowMs, firstIndex := in.config.Log.GetIdempotencyWindowMs()/2, reader.GetFirstRetainedIndex()
+	if firstIndex == 0 || boundMs == 0 || boundMs >= in.config.Finalized.GetTimeMs()-halfWindowMs {
+		return nil
+	}
+	if firstIndex < in.config.Store.GetLogSize() {
+		if oldest, err := reader.GetEntry(firstIndex); err != nil || oldest.GetLedgerTimeMs() < boundMs-halfWindowMs {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: its idempotency key and attestations have no time after %d, and retention has deleted the entries below index %d; "+
+		"to have the change decided now, submit it with new evidence or a new timed key", errDeletedDecision, boundMs, firstIndex)
+}
+
 // Submit admits a prepared proposal, unless the archive has its decision.
 // The returned function, called on the loop, detaches the waiter.
 func (in *Ingress) Submit(submission *Submission, waiter Waiter) (cancel func()) {
@@ -150,8 +176,8 @@ func (in *Ingress) Submit(submission *Submission, waiter Waiter) (cancel func())
 	submission.Ticket = nil
 	cancelCurrent := func() { submission.isCanceled = true }
 	in.runRetrySearch(&submission.retrySearch, func(err error) {
-		if err == nil && submission.decidedIndex == nil {
-			err = submission.refusal
+		if errors.Is(err, errDeletedDecision) {
+			submission.refusal, err = cmp.Or(submission.refusal, err), nil
 		}
 		if err != nil {
 			waiter.OnDone(0, err)

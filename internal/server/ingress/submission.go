@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -26,7 +27,7 @@ type Submission struct {
 	isKeyUnchecked bool
 	// If decidedIndex is set, the fields below may not be.
 	retrySearch
-	// refusal, if not nil, is the answer unless the search finds a decision.
+	// refusal, if not nil, is the answer unless the proposal is decided or pending.
 	refusal error
 	// attempt gets its panel, and attemptID its value, when the evidence is pushed.
 	attempt   *pb.Attempt
@@ -39,6 +40,7 @@ type Submission struct {
 }
 
 // Prepare does the blocking part of admission. It changes no state and is safe for concurrent use.
+// It leaves to Submit each refusal that an earlier submission of the proposal may have escaped.
 func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	if in.config.Finalized.GetView() == nil { // The ledger may lack the client.
 		return nil, ErrCatchingUp
@@ -51,14 +53,19 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	}
 	submission := &Submission{ProposalID: signing.HashProposal(proposal), keyID: signing.HashIdempotencyKey(proposal), evidence: request.GetEvidence()}
 	message := signing.BuildProposalMessage(log.ID, submission.ProposalID, signed.GetExpiresAtMs())
-	if err := verifyProposer(log, proposal, message, signed.GetSignature()); err != nil {
-		return nil, err
+	if _, err := log.FindProposer(proposal); err != nil {
+		submission.refusal = fmt.Errorf("%w: %w", ErrPermission, err)
+	}
+	if !hasClientSignature(log, signed, message) {
+		return nil, cmp.Or(submission.refusal, fmt.Errorf("%w: the proposal's signature does not verify under the key of client %q", ErrPermission, proposal.GetClient()))
 	}
 
 	submission.decidedIndex, err = in.config.Keys.checkIdempotencyKey(signed)
 	switch {
 	case errors.Is(err, errRestoringEntries):
 		submission.isKeyUnchecked = true
+	case errors.Is(err, ErrKeyConflict): // Other validators may have evicted that use of the key, and admitted this one.
+		submission.refusal = cmp.Or(submission.refusal, err)
 	case err != nil:
 		return nil, err
 	case submission.decidedIndex != nil:
@@ -73,21 +80,22 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 		SignedProposal: signed, ConfigurationSequence: log.Sequence, PolicyDigest: domain.GetPolicyDigest(),
 		UndecidedAtMs: search.ComputeRetryBoundMs(proposal, attestedAtMs),
 	}
-	if submission.encoded, submission.refusal = in.encodeEvidence(log, domain, request); submission.refusal == nil {
+	if submission.refusal == nil {
+		submission.encoded, submission.refusal = in.encodeEvidence(log, domain, request)
+	}
+	if submission.refusal == nil {
 		submission.attempt.EvidenceSummary = bundle.SummarizeEvidence(manifest, change.GetResource())
 		submission.refusal = checkRetryBound(log, submission.attempt, in.config.Finalized.GetTimeMs())
 	} else if digest := signing.HashManifest(manifest); !bytes.Equal(digest[:], proposal.GetManifestDigest()) {
 		return nil, submission.refusal
 	}
 	submission.retrySearch, err = in.planRetrySearch(submission.attempt, submission.ProposalID, attestedAtMs)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case submission.refusal == nil:
+	}
+	if submission.refusal == nil {
 		submission.attempt.Encoding = submission.encoded.Encoding
 		submission.attempt.ItemFingerprints = bundle.EncodeFingerprints(manifest, change.GetResource())
-	case submission.isComplete() && submission.decidedIndex == nil:
-		return nil, submission.refusal
 	}
 	return submission, nil
 }
@@ -112,13 +120,7 @@ func (in *Ingress) encodeEvidence(log *genesis.Log, domain *genesis.Domain, requ
 	return nil, fmt.Errorf("%w: %w", errorKind, err)
 }
 
-func verifyProposer(log *genesis.Log, proposal *pb.Proposal, message signing.Digest, signature []byte) error {
-	client, err := log.FindProposer(proposal)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrPermission, err)
-	}
-	if !log.Committee.Verifier.Verify(signing.Claim{Key: client.Key, Message: message, Signature: signature})[0] {
-		return fmt.Errorf("%w: the proposal's signature does not verify under the key of client %q", ErrPermission, client.Name)
-	}
-	return nil
+func hasClientSignature(log *genesis.Log, signed *pb.SignedProposal, message signing.Digest) bool {
+	client := log.FindClient(signed.GetProposal().GetClient())
+	return client != nil && log.Committee.Verifier.Verify(signing.Claim{Key: client.Key, Message: message, Signature: signed.GetSignature()})[0]
 }

@@ -36,6 +36,11 @@ func (r *Replica) IsPending(proposalID signing.Digest) bool {
 	return r.finalized.IsPending(proposalID) || r.ingress.HasProposal(proposalID)
 }
 
+// GetKeyState reports whether a proposal with the idempotency key keyID is pending, and returns a log size that covers its decisions.
+func (r *Replica) GetKeyState(keyID signing.Digest) (isPending bool, logSize uint64) {
+	return r.speculative.IsKeyPending(keyID), r.speculative.GetCheckpoint().GetLogSize()
+}
+
 // IsAvailable reports whether the proposal is pending and a quorum has stored its evidence.
 func (r *Replica) IsAvailable(proposalID signing.Digest) bool {
 	return r.finalized.IsAvailable(proposalID)

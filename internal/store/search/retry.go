@@ -55,3 +55,10 @@ func IsPostdated(log *genesis.Log, boundMs, nowMs int64) bool {
 func BuildRetryQuery(log *genesis.Log, proposalID signing.Digest, boundMs int64) *pb.SearchQuery {
 	return &pb.SearchQuery{ProposalId: proposalID[:], FirstTimeMs: boundMs - log.GetIdempotencyWindowMs()/2}
 }
+
+// MayHaveLaterUse reports whether, at nowMs, validators may have evicted the idempotency key of entry and admitted another proposal with it.
+// It allows half of the idempotency window for clock skew.
+func MayHaveLaterUse(log *genesis.Log, entry *pb.Entry, nowMs int64) bool {
+	ageMs := nowMs - entry.GetLedgerTimeMs()
+	return max(ageMs, -ageMs) >= log.GetIdempotencyWindowMs()/2
+}
