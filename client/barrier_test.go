@@ -34,3 +34,16 @@ func TestCurrentValidatorsReplaceOneBeforeVersion3(t *testing.T) {
 		t.Errorf("found %q with error %v, expected a", resources, err)
 	}
 }
+
+func TestValidatorsBeforeVersion3RecordTheResultOfTheirGrant(t *testing.T) {
+	t.Parallel()
+	ctx, shared := newContext(t, testTimeout), newMockLog("a")
+	c := startValidators(t, &mockValidator{log: shared, omitsVersion: true, behavior: answerHonestly}, &mockValidator{log: shared, omitsVersion: true, behavior: answerHonestly})
+	require.ErrorIs(t, getError(c.RecordResult(ctx, "run", true, "", 0)), ErrOldValidator)
+	granted := require.Value(c.submitClaim(ctx, require.Value(c.buildClaim(pb.ClaimKind_CLAIM_KIND_ACQUIRE, "run", "", []uint64{0}))))
+	for range 2 {
+		if recorded, err := c.RecordResult(ctx, "run", true, "", 0); err != nil || recorded.Index != granted.Index+1 {
+			t.Fatalf("the result is %v with error %v, expected entry %d", recorded, err, granted.Index+1)
+		}
+	}
+}

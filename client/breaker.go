@@ -55,6 +55,7 @@ func (p *pool) openCircuit(target *endpoint) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	target.openUntil = time.Now().Add(max(target.trialInterval, minTrialInterval))
+	p.startAddressProbe()
 }
 
 func (p *pool) closeCircuit(target *endpoint) {

@@ -79,12 +79,20 @@ func (c *Client) RecordResult(ctx context.Context, claimID string, isApplied boo
 	if err != nil {
 		return nil, err
 	}
-	if _, err := c.findAccepted(ctx, result, pb.ClaimKind_CLAIM_KIND_ACQUIRE); errors.Is(err, ErrNotFound) {
+	findAccepted := c.findAccepted
+	_, err = findAccepted(ctx, result, pb.ClaimKind_CLAIM_KIND_ACQUIRE)
+	// Such validators grant claims too. The receipt of the grant suffices here, because the ledger denies a result after a final one.
+	if errors.Is(err, ErrOldValidator) {
+		if _, lookupErr := c.lookUpAccepted(ctx, result, pb.ClaimKind_CLAIM_KIND_ACQUIRE); lookupErr == nil {
+			findAccepted, err = c.lookUpAccepted, nil
+		}
+	}
+	if errors.Is(err, ErrNotFound) {
 		return nil, fmt.Errorf("%w: %q has not claimed exactly these %d entries with claim ID %q", verify.ErrNotClaimed, c.name, len(result.GetEntryIndexes()), claimID)
 	} else if err != nil {
 		return nil, err
 	}
-	if earlier, err := c.findRepeatedResult(ctx, result); !errors.Is(err, ErrNotFound) {
+	if earlier, err := findRepeatedResult(ctx, findAccepted, result); !errors.Is(err, ErrNotFound) {
 		return earlier, err
 	}
 	recorded, err := c.submitClaim(ctx, result)
@@ -92,7 +100,7 @@ func (c *Client) RecordResult(ctx context.Context, claimID string, isApplied boo
 		return nil, err
 	}
 	if errors.Is(recorded.CheckAccepted(), verify.ErrNotClaimed) { // A concurrent try may have closed the claim.
-		if earlier, err := c.findRepeatedResult(ctx, result); !errors.Is(err, ErrNotFound) {
+		if earlier, err := findRepeatedResult(ctx, findAccepted, result); !errors.Is(err, ErrNotFound) {
 			return earlier, err
 		}
 	}
@@ -101,8 +109,8 @@ func (c *Client) RecordResult(ctx context.Context, claimID string, isApplied boo
 
 // findRepeatedResult returns the final result that result repeats, verify.ErrNotClaimed if it contradicts that, or else ErrNotFound.
 // A failure repeats no earlier one, because the holder may have passed the gate between them.
-func (c *Client) findRepeatedResult(ctx context.Context, result *pb.Claim) (*verify.Decision, error) {
-	final, err := c.findFinalResult(ctx, result)
+func findRepeatedResult(ctx context.Context, findAccepted claimFinder, result *pb.Claim) (*verify.Decision, error) {
+	final, err := findFinalResult(ctx, findAccepted, result)
 	if err == nil && final.GetClaim().GetKind() != result.GetKind() {
 		return nil, fmt.Errorf("%w: %s", verify.ErrNotClaimed, describeFinalResult(final))
 	}
@@ -219,7 +227,7 @@ func (c *Client) findUnappliedClaim(ctx context.Context, claim *pb.Claim, denial
 	} else if err != nil {
 		return nil, err
 	}
-	switch result, err := c.findFinalResult(ctx, claim); {
+	switch result, err := findFinalResult(ctx, c.findAccepted, claim); {
 	case err == nil:
 		return nil, fmt.Errorf("%w: %s", verify.ErrClaimed, describeFinalResult(result))
 	case errors.Is(err, ErrNotFound):
@@ -229,7 +237,18 @@ func (c *Client) findUnappliedClaim(ctx context.Context, claim *pb.Claim, denial
 	}
 }
 
-// findAccepted returns the accepted entry of the given kind with the client, claim ID and indexes of claim, or ErrNotFound.
+// claimFinder returns the accepted entry of the given kind with the client, claim ID and indexes of claim, or ErrNotFound.
+type claimFinder func(ctx context.Context, claim *pb.Claim, kind pb.ClaimKind) (*verify.Decision, error)
+
+// lookUpAccepted is a claimFinder whose ErrNotFound may be stale, and covers only the hot window.
+func (c *Client) lookUpAccepted(ctx context.Context, claim *pb.Claim, kind pb.ClaimKind) (*verify.Decision, error) {
+	request := &pb.GetDecisionRequest{
+		Selector: selectProposal(identifyAccepted(claim, kind)), KnownLogSize: c.knownLogSize.Load(), AllowStale: true, WaitMs: uint32(pollTime.Milliseconds()),
+	}
+	return c.fetchDecision(ctx, request, pollTime+baseHedgeDelay)
+}
+
+// findAccepted is a claimFinder that covers the whole log.
 func (c *Client) findAccepted(ctx context.Context, claim *pb.Claim, kind pb.ClaimKind) (*verify.Decision, error) {
 	id := identifyAccepted(claim, kind)
 	for found, err := range c.Search(ctx, &pb.SearchQuery{ProposalId: id[:], Client: c.name}, slices.Max(claim.GetEntryIndexes())) {

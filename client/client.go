@@ -115,7 +115,8 @@ func (c *Client) GetVerifier() *verify.Verifier { return c.verifier }
 func (c *Client) GetLatestEpoch() *genesis.Log { return c.verifier.GetLatestEpoch() }
 
 // GetEndpoints returns the configured endpoints. After a membership change it returns those of the latest
-// validators, in their order, and then the configured ones that no validator has had.
+// validators, in their order, and then the configured ones that no validator has had. A validator that is found at a former
+// address among the configured ones is listed with that.
 func (c *Client) GetEndpoints() []string {
 	var addresses []string
 	for _, target := range c.pool.listEndpoints() {
@@ -147,6 +148,7 @@ func (c *Client) fetchStatus(ctx context.Context, target *endpoint) (*pb.GetStat
 	ctx, tracked := trackResponder(ctx)
 	status, err := target.getService().GetStatus(ctx, &pb.GetStatusRequest{})
 	if err != nil {
+		c.pool.awaitAddressProbe(ctx)
 		return nil, describeFailure(target, err)
 	}
 	if name := c.GetLatestEpoch().FindFormerOrCurrentValidator([]byte(tracked.getKey())).GetName(); name != status.GetValidator() {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type epochEndpoints struct {
 	endpoints []*endpoint
 	// rotation holds the endpoints in random order, because neighbors in a configuration tend to fail together.
 	rotation []*endpoint
+	// unusedAddresses is the result of listUnusedAddresses.
+	unusedAddresses []string
 	// byValidator holds the endpoints whose address is the api_address of a validator.
 	byValidator map[uint32]*endpoint
 	steering    steering
@@ -43,12 +46,17 @@ type epochEndpoints struct {
 func (p *pool) updateEndpoints() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if previous := p.current.Load(); previous != nil && previous.epoch == p.verifier.GetLatestEpoch().GetEpoch() {
+		return nil
+	}
+	return p.rebuildEndpoints()
+}
+
+// rebuildEndpoints replaces p.current. The caller holds p.mutex.
+func (p *pool) rebuildEndpoints() error {
 	log, previous := p.verifier.GetLatestEpoch(), p.current.Load()
 	known := map[string]*endpoint{}
 	if previous != nil {
-		if previous.epoch == log.GetEpoch() {
-			return nil
-		}
 		defer previous.transport.CloseIdleConnections()
 		for _, target := range previous.endpoints {
 			if previous.maxBundleBytes == log.Parameters.GetMaxBundleBytes() {
@@ -62,7 +70,7 @@ func (p *pool) updateEndpoints() error {
 	}
 	transport.DialContext = p.dialer.dialConnection
 	next := &epochEndpoints{epoch: log.GetEpoch(), transport: transport, maxBundleBytes: log.Parameters.GetMaxBundleBytes()}
-	for _, address := range listAddresses(log, p.configured) {
+	for _, address := range listAddresses(log, p.configured, p.probe.addresses) {
 		if known[address] == nil {
 			known[address] = p.newEndpoint(address, log.Parameters)
 		}
@@ -71,6 +79,7 @@ func (p *pool) updateEndpoints() error {
 	for _, index := range rand.Perm(len(next.endpoints)) {
 		next.rotation = append(next.rotation, next.endpoints[index])
 	}
+	next.unusedAddresses = listUnusedAddresses(log, p.configured, next.endpoints)
 	interleaveZones(log, next.rotation)
 	next.byValidator = map[uint32]*endpoint{}
 	for index, validator := range log.Validators {
@@ -85,13 +94,14 @@ func (p *pool) updateEndpoints() error {
 	return nil
 }
 
-func listAddresses(log *genesis.Log, configured []string) []string {
+// listAddresses prefers the address in probed to a validator's api_address.
+func listAddresses(log *genesis.Log, configured []string, probed map[serverKey]string) []string {
 	if log.HasGenesisCommittee() {
 		return configured
 	}
 	var addresses []string
 	for _, validator := range log.Validators {
-		addresses = append(addresses, validator.GetApiAddress())
+		addresses = append(addresses, cmp.Or(probed[serverKey(validator.GetPublicKey())], validator.GetApiAddress()))
 	}
 	others := slices.Clone(configured)
 	for epoch := uint64(genesis.Epoch); epoch <= log.GetEpoch(); epoch++ {

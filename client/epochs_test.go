@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/lab/ports"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -70,5 +72,31 @@ func TestUnknownServerKeyIsFinalUnlessTheDiscoveryOfEpochsWasInterrupted(t *test
 				t.Errorf("error is %v, expected no claim, and ErrVerification only if isFinal (%t)", err, test.isFinal)
 			}
 		})
+	}
+}
+
+func TestClientFindsAValidatorThatHasMovedBackToItsFormerAddress(t *testing.T) {
+	t.Parallel()
+	const movedIndex = 3
+	formerAddress := fmt.Sprint("127.0.0.1:", require.Value(ports.Reserve(1)))
+	fixture := genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
+		for index, validator := range source.GetConfiguration().GetValidators() {
+			validator.PeerAddress, validator.ApiAddress = fmt.Sprint("127.0.0.1:", 11+index), fmt.Sprint("127.0.0.1:", 1+index)
+		}
+		source.Configuration.Validators[movedIndex].ApiAddress = formerAddress
+	})
+	next, _ := fixture.ReplaceValidator(movedIndex, movedIndex, 0)
+	for key, isFound := range map[*signing.PrivateKey]bool{&fixture.ValidatorKeys[movedIndex]: false, &next.ValidatorKeys[movedIndex]: true} {
+		validator := &mockValidator{key: *key, logID: fixture.Log.ID.String()}
+		validator.startServer(t, formerAddress)
+		c := require.Value(New(next.Log, genesistest.ClientName, next.ClientKey, []string{formerAddress}))
+		if _, err := c.GetStatus(newContext(t, testTimeout), 0); err == nil {
+			t.Error("a validator without a server has a status")
+		}
+		if endpoints := c.GetEndpoints(); len(endpoints) != 4 || (endpoints[movedIndex] == formerAddress) != isFound {
+			t.Errorf("the endpoints are %q, expected 4, with the former address: %t", endpoints, isFound)
+		}
+		c.Close()
+		require.NoError(t, validator.server.Close())
 	}
 }

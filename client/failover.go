@@ -94,6 +94,10 @@ type sentRequest struct {
 	// recentBytes arrived before the latest expiry of the hedge timer, and after the previous one.
 	recentBytes int64
 	totalBytes  uint64
+	// promisedBytes is the value of recentBytes for which another download was last canceled.
+	promisedBytes int64
+	// hasSlowedDown is set once recentBytes was below half of promisedBytes. The request then neither cancels nor delays a hedge.
+	hasSlowedDown bool
 }
 
 func (r *sentRequest) isUpload() bool { return r.responder.phase.Load() != nil }
@@ -191,7 +195,7 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 				e.downloadPause = abandonFactor * max(e.downloadPause, e.hedgeDelay)
 				e.pausedUntil = time.Now().Add(e.downloadPause)
 			}
-			if time.Now().After(e.pausedUntil) || !slices.ContainsFunc(e.inFlight, func(pending *sentRequest) bool { return pending.recentBytes > 0 }) {
+			if time.Now().After(e.pausedUntil) || !slices.ContainsFunc(e.inFlight, func(pending *sentRequest) bool { return pending.recentBytes > 0 && !pending.hasSlowedDown }) {
 				e.startRequest(ctx)
 			}
 			timer.Reset(e.getTimeout())

@@ -76,7 +76,8 @@ func (l *mockLog) appendResource(resource string) uint64 {
 
 func (l *mockLog) findProposal(proposalID signing.Digest) int {
 	return slices.IndexFunc(l.entries, func(entry *pb.Entry) bool {
-		return signing.HashProposal(entry.GetDecision().GetSignedProposal().GetProposal()) == proposalID
+		id, _ := signing.IdentifyEntry(entry)
+		return id == proposalID
 	})
 }
 
@@ -223,6 +224,8 @@ type mockValidator struct {
 	suspensions []*pb.SuspensionRecord
 	// omitsVersion makes the responses look like those of a protocol version before 3.
 	omitsVersion bool
+	// logID is the value of rpc.LogIDHeader in the responses.
+	logID string
 
 	address                   string
 	server                    *http.Server
@@ -246,6 +249,16 @@ func (v *mockValidator) Submit(ctx context.Context, request *pb.SubmitRequest) (
 
 func (v *mockValidator) GetDecision(ctx context.Context, request *pb.GetDecisionRequest) (*pb.GetDecisionResponse, error) {
 	return serveRequest(ctx, v, request, v.log.GetDecision)
+}
+
+// SubmitClaim accepts each claim.
+func (v *mockValidator) SubmitClaim(_ context.Context, request *pb.SubmitClaimRequest) (*pb.SubmitClaimResponse, error) {
+	v.log.mutex.Lock()
+	entry := &pb.Entry{Version: signing.FormatVersion, Index: v.log.tree.Size(), Epoch: 1, Height: 2, Claim: &pb.ClaimRecord{Claim: request.GetSignedClaim().GetClaim()}}
+	v.log.entries, v.log.evidence = append(v.log.entries, entry), append(v.log.evidence, nil)
+	v.log.tree.AppendData(signing.Marshal(entry))
+	v.log.mutex.Unlock()
+	return &pb.SubmitClaimResponse{Certificate: v.log.buildReceipt(entry.GetIndex())}, nil
 }
 
 func (v *mockValidator) GetConfiguration(context.Context, *pb.GetConfigurationRequest) (*pb.GetConfigurationResponse, error) {
@@ -293,6 +306,7 @@ func (v *mockValidator) startServer(t *testing.T, address string) {
 			if !v.omitsVersion {
 				response.Header().Set(rpc.ProtocolVersionHeader, "3")
 			}
+			response.Header().Set(rpc.LogIDHeader, v.logID)
 			handler.ServeHTTP(response, request)
 		}),
 		TLSConfig: require.Value(identity.NewServerConfig(v.key, func([]byte) error { return nil })),

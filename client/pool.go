@@ -65,6 +65,7 @@ type pool struct {
 	mutex      sync.Mutex
 	nextIndex  int
 	readSource readSource
+	probe      addressProbe
 	// meanLatency is the moving average of the submissions' latency, in nanoseconds.
 	meanLatency float64
 	// unstoredCount is the sum over the endpoints.
@@ -87,7 +88,7 @@ func newPool(verifier *verify.Verifier, key signing.PrivateKey, addresses []stri
 	}
 	created := &pool{
 		key: key, verifier: verifier, pin: genesis.NewMemoryPin(), logID: verifier.GetLatestEpoch().ID.String(), configured: slices.Clone(addresses),
-		dialer: newRacingDialer(), budget: newRetryBudget(), calls: newCallRegistry(), scanSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1)),
+		probe: addressProbe{addresses: map[serverKey]string{}}, dialer: newRacingDialer(), budget: newRetryBudget(), calls: newCallRegistry(), scanSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1)),
 	}
 	return created, created.updateEndpoints()
 }

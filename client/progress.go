@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -28,36 +27,25 @@ func (b countingBody) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-// limitedBody fails after maxBytes. The RPC library would drain an oversized body to its end.
-type limitedBody struct {
-	io.ReadCloser
-	byteCount, maxBytes int
-}
-
-func (b *limitedBody) Read(buffer []byte) (int, error) {
-	if b.byteCount > b.maxBytes {
-		return 0, fmt.Errorf("response exceeds the limit of %d bytes", b.maxBytes)
-	}
-	byteCount, err := b.ReadCloser.Read(buffer)
-	b.byteCount += byteCount
-	return byteCount, err
-}
-
 // cancelSlowerDownloads cancels each request whose response has not arrived twice as fast as an earlier one since the previous call.
 // The client's own link is then the limit, and the responses would only share it. It reports whether it canceled any.
 func (e *execution[T]) cancelSlowerDownloads() bool {
-	var fastestBytes int64
-	count := len(e.inFlight)
+	fastest, count := &sentRequest{}, len(e.inFlight)
 	e.inFlight = slices.DeleteFunc(e.inFlight, func(pending *sentRequest) bool {
 		pending.recentBytes = pending.responder.receivedBytes.Swap(0)
 		if pending.totalBytes += uint64(pending.recentBytes); pending.totalBytes > e.getMaxBytes() {
 			pending.recentBytes = 0
 		}
-		if pending.recentBytes > 0 && pending.recentBytes <= 2*fastestBytes {
+		if pending.recentBytes > 0 && pending.recentBytes <= 2*fastest.recentBytes {
 			pending.cancel()
+			fastest.promisedBytes = fastest.recentBytes
 			return true
 		}
-		fastestBytes = max(fastestBytes, pending.recentBytes)
+		// A liar could otherwise send a burst during each hedge, and next to nothing in between.
+		pending.hasSlowedDown = pending.hasSlowedDown || pending.recentBytes < pending.promisedBytes/2
+		if !pending.hasSlowedDown && pending.recentBytes > fastest.recentBytes {
+			fastest = pending
+		}
 		return false
 	})
 	return len(e.inFlight) < count

@@ -64,6 +64,28 @@ func TestEndlessResponseDoesNotCancelHonestHedges(t *testing.T) {
 	})
 }
 
+func TestBurstsOfALiarCancelAtMostOneHedge(t *testing.T) {
+	const partCount, partBytes, partTime = 600, 1000, 10 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := newInProcessCluster(newMockLog(), answerHonestly, answerHonestly, answerHonestly)
+		liar := c.pool.listEndpoints()[0]
+		var honestCount atomic.Int64
+		download := func(ctx context.Context, target *endpoint, _ []*sentRequest) (bool, error) {
+			for target == liar && clock.Sleep(ctx, partTime) { // It is as fast as a hedge, but only while one runs.
+				getResponder(ctx).receivedBytes.Add(1 + min(honestCount.Load(), 1)*partBytes)
+			}
+			honestCount.Add(1)
+			defer honestCount.Add(-1)
+			for count := 0; count < partCount && clock.Sleep(ctx, partTime); count++ {
+				getResponder(ctx).receivedBytes.Add(partBytes)
+			}
+			return true, ctx.Err()
+		}
+		op := operation[bool]{send: download, hedgeDelay: baseHedgeDelay, first: liar, getMaxBytes: func() uint64 { return partCount * partBytes }}
+		require.NoError(t, getError(execute(newContext(t, 2*partCount*partTime), c.pool, op)))
+	})
+}
+
 func TestEndlessResponseFailsAtTheSizeLimit(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()

@@ -180,3 +180,21 @@ func FuzzParseAttestationFile(f *testing.F) {
 		}
 	})
 }
+
+func TestProposalFileKeepsEachFieldOfARequest(t *testing.T) {
+	request := newRequest("a")
+	fields := reflect.ValueOf(&request).Elem()
+	for index := range fields.NumField() {
+		switch name := fields.Type().Field(index).Name; {
+		case fields.Field(index).Kind() == reflect.String:
+			fields.Field(index).SetString(name)
+		case !slices.Contains([]string{"Change", "Bundle", "CreatedAt", "IsUniqueToCreatedAt"}, name):
+			t.Errorf("the test sets no value for Request.%s", name)
+		}
+	}
+	path := filepath.Join(t.TempDir(), "p.json")
+	require.NoError(t, WriteProposalFile(path, request))
+	if actual, expected := require.Value(require.Value(ReadProposalFile(path)).BuildProposal("client")), require.Value(request.BuildProposal("client")); !proto.Equal(actual, expected) {
+		t.Errorf("the proposal is {%v}, expected {%v}", actual, expected)
+	}
+}

@@ -66,7 +66,11 @@ func (p *pool) isCurrentValidator(key serverKey) bool {
 }
 
 // poolTransport uses the connections of the caller's latest epoch, which only its validators can have accepted.
-type poolTransport struct{ maxResponseBytes int }
+type poolTransport struct {
+	maxResponseBytes int
+	// chargedBytes is the sum over the endpoint's open chargedBody values.
+	chargedBytes *atomic.Int64
+}
 
 func (t poolTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx := request.Context()
@@ -93,7 +97,7 @@ func (t poolTransport) RoundTrip(request *http.Request) (*http.Response, error) 
 		response.Body.Close()
 		return nil, err
 	}
-	response.Body = &limitedBody{ReadCloser: response.Body, maxBytes: t.maxResponseBytes}
+	response.Body = t.limitBody(request, response.Body)
 	if tracked != nil {
 		response.Body = countingBody{response.Body, &tracked.receivedBytes}
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -29,7 +30,7 @@ func getPool(ctx context.Context) *pool { return ctx.Value(poolKey{}).(*pool) }
 func (key stubKey) loadStub() declogv1connect.DecisionServiceClient {
 	stub, isFound := sharedStubs.Load(key)
 	if !isFound {
-		stub, _ = sharedStubs.LoadOrStore(key, declogv1connect.NewDecisionServiceClient(rpc.NewHTTPClient(poolTransport{key.maxResponseBytes}), "https://"+key.address,
+		stub, _ = sharedStubs.LoadOrStore(key, declogv1connect.NewDecisionServiceClient(rpc.NewHTTPClient(poolTransport{key.maxResponseBytes, new(atomic.Int64)}), "https://"+key.address,
 			rpc.NewClientOptions(), connect.WithReadMaxBytes(key.maxResponseBytes), connect.WithInterceptors(enforcePin(key), connect.UnaryInterceptorFunc(refuseOldValidators), followEpochs(key.address)),
 		))
 	}
@@ -51,6 +52,9 @@ func (s boundStub) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.S
 }
 
 func (s boundStub) GetDecision(ctx context.Context, request *pb.GetDecisionRequest) (*pb.GetDecisionResponse, error) {
+	if request.GetFull() {
+		ctx = markFullCertificate(ctx)
+	}
 	return s.shared.GetDecision(s.bindContext(ctx), request)
 }
 

@@ -9,7 +9,9 @@ import {requireCondition} from './primitives.js';
 /** @import {TLSSocket} from 'node:tls' */
 
 /** Exceeds any receipt and any response of GetEpochs. */
-const maxResponseBytes = 64 << 20;
+const maxResponseBytes = 32 << 20;
+/** Each object, array and element takes far more memory than its bytes once it is decoded. A receipt has about 70 objects for each epoch of 64 validators. */
+const [maxResponseObjects, maxResponseElements] = [100_000, 1_000_000];
 /** A validator that refuses a larger body without reading it resets the connection, which would hide its answer. */
 const maxDiscardedBodyBytes = 256 << 10;
 
@@ -63,6 +65,22 @@ export async function openConnection(endpoint, credentials, signal) {
 }
 
 /**
+ * Is JSON.parse for a validator's response. It also counts the punctuation in strings, of which a receipt has little.
+ * @param {Buffer} body
+ */
+export function parseResponse(body) {
+  const [openingBrace, openingBracket, comma] = Buffer.from('{[,');
+  let [objectCount, elementCount] = [0, 0];
+  for (let offset = 0; offset < body.length; offset++) {
+    if (body[offset] === openingBrace || body[offset] === openingBracket) objectCount++;
+    if (body[offset] === comma) elementCount++;
+  }
+  requireCondition(objectCount <= maxResponseObjects && elementCount <= maxResponseElements,
+    `response has ${objectCount} objects and ${elementCount} elements, expected at most ${maxResponseObjects} and ${maxResponseElements}`);
+  return JSON.parse(body.toString());
+}
+
+/**
  * Returns the parsed response, and closes the connection.
  * @param {TLSSocket} socket
  * @param {Buffer} logId A validator of another log refuses the call.
@@ -91,7 +109,7 @@ export async function callMethod(socket, logId, method, message, signal) {
       requireCondition(socket.bytesRead <= maxResponseBytes, `response exceeds ${maxResponseBytes} bytes`);
       chunks.push(chunk);
     }
-    const parsed = JSON.parse(Buffer.concat(chunks).toString());
+    const parsed = parseResponse(Buffer.concat(chunks));
     if (response.statusCode !== 200 && response.headers['declog-bundle-limit']) parsed.code = 'memory_budget';
     if (response.statusCode !== 200) throw Object.assign(new APIError(parsed), {epoch: Number(response.headers['declog-epoch'] ?? 1)});
     return parsed;

@@ -15,6 +15,7 @@ var (
 	ErrResolution   = errors.New("reviewers or operators approved the change, not the validators")
 	ErrSimulation   = errors.New("log is a simulation")
 	ErrExpired      = errors.New("execute-by time has passed")
+	ErrFutureDated  = errors.New("entry is dated after the local time")
 	ErrRetiredEpoch = errors.New("checkpoint is signed by a retired committee")
 )
 
@@ -88,7 +89,7 @@ func (d *Decision) CheckValidity(options GateOptions, now time.Time) error {
 	case now.After(d.GetExecuteBy()):
 		return fmt.Errorf("%w: it was %s", ErrExpired, d.GetExecuteBy().Format(time.RFC3339))
 	case now.Before(decidedAt.Add(-maxSkew)):
-		return fmt.Errorf("local time %s is more than %s before the decision at %s", now.UTC().Format(time.RFC3339), maxSkew, decidedAt.Format(time.RFC3339))
+		return fmt.Errorf("%w: local time %s is more than %s before the decision at %s", ErrFutureDated, now.UTC().Format(time.RFC3339), maxSkew, decidedAt.Format(time.RFC3339))
 	}
 	return nil
 }

@@ -519,3 +519,15 @@ func TestJavaScriptBuildsContentWithTheNamesOfPrototypeMembers(t *testing.T) {
 		t.Errorf("output is %s with the error %v, expected %s", output, err, content)
 	}
 }
+
+func TestJavaScriptRefusesAResponseOfTooManyElements(t *testing.T) {
+	output, err := exec.Command("node", "--input-type=module", "--eval", `import assert from 'node:assert/strict';
+		import {parseResponse} from '../verifier-js/connection.js';
+		const parseList = (element, count) => parseResponse(Buffer.from('[' + Array(count).fill(element) + ']'));
+		assert.equal(parseList('{}', 70_000).length, 70_000);
+		assert.throws(() => parseList('{}', 200_000), /200001 objects/);
+		assert.throws(() => parseList('""', 2_000_000), /1999999 elements/);`).CombinedOutput()
+	if err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
+}

@@ -153,3 +153,20 @@ func TestNoFlippedBitChangesTheCursor(t *testing.T) {
 		t.Errorf("a cursor without a checksum gives %+v with error %v, expected %+v", actual, err, expected)
 	}
 }
+
+func TestFutureDatedChangeIsSkippedOnlyAfterACorrection(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	deployment, cluster := startCluster(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	commit := require.Value(cluster.Submit(ctx, require.Value(client.ReadProposalFile(deployment.GetExamplePath("commit")))))
+	commit.Entry.LedgerTimeMs += (24 * time.Hour).Milliseconds()
+	e := executor{options: verify.GateOptions{AllowSimulation: true}, command: []string{"false"}}
+	_, err := e.applyDecision(ctx, cluster, commit)
+	require.ErrorContains(t, err, "local time")
+	require.Value(cluster.Submit(ctx, require.Value(client.ReadProposalFile(deployment.GetExamplePath("escalate")))))
+	if isApplied, err := e.applyDecision(ctx, cluster, commit); isApplied || err != nil {
+		t.Errorf("isApplied is %t with error %v, expected a skipped change", isApplied, err)
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
+	"iter"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -124,6 +125,12 @@ func (e *executor) applyDecision(ctx context.Context, cluster *client.Client, de
 		errors.Is(err, verify.ErrPartialPlan), errors.Is(err, verify.ErrRestricted), errors.Is(err, verify.ErrConflict):
 		slog.Warn("change is not applied", "index", decision.Index, "reason", err)
 		return false, nil
+	case errors.Is(err, verify.ErrFutureDated):
+		if isCorrected, readErr := hasLaterPastEntry(cluster.ReadLog(ctx, decision.Index+1)); !isCorrected {
+			return false, errors.Join(err, readErr)
+		}
+		slog.Warn("change is not applied, because ledger time was corrected after its entry", "index", decision.Index, "reason", err)
+		return false, nil
 	case err != nil:
 		return false, err
 	}
@@ -132,6 +139,17 @@ func (e *executor) applyDecision(ctx context.Context, cluster *client.Client, de
 	defer cancel()
 	_, err = cluster.RecordResult(ctx, e.options.ClaimID, commandErr == nil, "", decision.Index)
 	return commandErr == nil, errors.Join(commandErr, err)
+}
+
+// hasLaterPastEntry reports whether one of the entries after a future-dated one is not after the local time. Ledger time was then wrong.
+// Otherwise the local clock may be behind, and skipping would lose valid changes.
+func hasLaterPastEntry(laterEntries iter.Seq2[*verify.Decision, error]) (bool, error) {
+	for later, err := range laterEntries {
+		if err != nil || later.Entry.GetLedgerTimeMs() <= time.Now().UnixMilli() {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 func (e *executor) runCommand(decision *verify.Decision) error {

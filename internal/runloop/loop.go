@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/clock"
 )
 
 const (
@@ -23,10 +25,10 @@ const (
 
 // Loop is the Scheduler of a validator process: one goroutine for callbacks, and workers for jobs.
 type Loop struct {
-	startTime time.Time
-	timers    timerHeap
-	pools     [PoolWatermark + 1]*workerPool
-	observe   func(Interval, time.Duration)
+	getElapsed func() time.Duration
+	timers     timerHeap
+	pools      [PoolWatermark + 1]*workerPool
+	observe    func(Interval, time.Duration)
 
 	mutex  sync.Mutex
 	posted [LaneBulk + 1][]func()
@@ -40,8 +42,10 @@ type Loop struct {
 }
 
 // Start starts a loop and its workers.
-func Start() *Loop {
-	l := &Loop{startTime: time.Now(), wakeup: make(chan struct{}, 1), stopped: make(chan struct{}), observe: func(Interval, time.Duration) {}}
+func Start() *Loop { return startWithClock(clock.StartStopwatch()) }
+
+func startWithClock(getElapsed func() time.Duration) *Loop {
+	l := &Loop{getElapsed: getElapsed, wakeup: make(chan struct{}, 1), stopped: make(chan struct{}), observe: func(Interval, time.Duration) {}}
 	coreCount := runtime.GOMAXPROCS(0)
 	// Go polls the network promptly only on an idle core, so evidence must leave one to ordering.
 	l.pools[PoolEvidence] = startWorkerPool(l, max(coreCount-1, minEvidenceWorkers))
@@ -56,7 +60,7 @@ func Start() *Loop {
 }
 
 // GetElapsed implements Scheduler. Any goroutine may call it.
-func (l *Loop) GetElapsed() time.Duration { return time.Since(l.startTime) }
+func (l *Loop) GetElapsed() time.Duration { return l.getElapsed() }
 
 // GetWallClockMs implements Scheduler.
 func (l *Loop) GetWallClockMs() int64 { return time.Now().UnixMilli() }

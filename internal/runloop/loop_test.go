@@ -13,7 +13,8 @@ import (
 // runWithLoop runs test with a started loop and a fake clock.
 func runWithLoop(t *testing.T, test func(*testing.T, *Loop)) {
 	synctest.Test(t, func(t *testing.T) {
-		loop := Start()
+		startTime := time.Now()
+		loop := startWithClock(func() time.Duration { return time.Since(startTime) })
 		defer loop.Wait()
 		defer loop.Stop()
 		test(t, loop)
@@ -178,6 +179,19 @@ func TestVerdictJobsOvertakeQueuedEvidenceJobs(t *testing.T) {
 		release <- struct{}{}
 		if synctest.Wait(); !isCompleted {
 			t.Error("the first free worker took an evidence job, expected the verdict job")
+		}
+	})
+}
+
+// In a bubble, time.Now has no monotonic reading, as after the year 2157, and a sleep steps only the wall clock.
+func TestElapsedTimeIgnoresAStepOfTheWallClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := Start()
+		defer loop.Wait()
+		defer loop.Stop()
+		time.Sleep(160 * 365 * 24 * time.Hour)
+		if elapsed := loop.GetElapsed(); elapsed < 0 || elapsed > time.Hour {
+			t.Errorf("the elapsed time is %v, expected that of the test", elapsed)
 		}
 	})
 }

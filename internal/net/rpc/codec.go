@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"connectrpc.com/connect"
 	"github.com/go-json-experiment/json/jsontext"
@@ -20,8 +21,13 @@ const (
 	maxRequestFields = 8192
 	// maxActionFields leaves room for a governance action of 256 KiB, in which a field takes at least two bytes.
 	maxActionFields = 128 << 10
-	// maxResponseFields leaves room for a full certificate that consists of attempt IDs.
-	maxResponseFields = MaxBallotProofBytes / 32
+	// maxResponseFields leaves room for a page of receipts with the largest configurations. A response may also have one field
+	// for each bytesPerResponseField, as a full certificate that consists of attempt IDs does.
+	maxResponseFields, bytesPerResponseField = 512 << 10, 32
+	// maxParallelResponseFields is the field count above which a process decodes one response at a time.
+	maxParallelResponseFields = 64 << 10
+	// DecodedFieldBytes is a high estimate of the memory of one decoded field, which can be an empty submessage of two bytes.
+	DecodedFieldBytes = 256
 )
 
 // NewHandlerOptions returns codecs that bound the memory of a decoded request and discard unknown fields, which
@@ -41,7 +47,12 @@ func NewClientOptions() connect.ClientOption {
 }
 
 // NewClientCodec returns the codec of NewClientOptions.
-func NewClientCodec() connect.Codec { return binaryCodec{maxResponseFields} }
+func NewClientCodec() connect.Codec { return responseCodec{binaryCodec{maxParallelResponseFields}} }
+
+// EstimateDecodedActionBytes returns the memory that a SubmitActionRequest of bodyBytes can take after decoding.
+func EstimateDecodedActionBytes(bodyBytes int64) int64 {
+	return min(bodyBytes/2, maxActionFields) * DecodedFieldBytes
+}
 
 // getFieldLimit returns limit, or more for a request that only an operator may send.
 func getFieldLimit(message any, limit int) int {
@@ -66,6 +77,21 @@ func (binaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 
 func (c binaryCodec) Unmarshal(encoded []byte, message any) error {
 	return wire.Unmarshal(encoded, message.(proto.Message), getFieldLimit(message, c.maxFieldCount))
+}
+
+// largeResponseMutex keeps concurrent false responses from multiplying their memory. Each is garbage as soon as it fails verification.
+var largeResponseMutex sync.Mutex
+
+type responseCodec struct{ binaryCodec }
+
+func (c responseCodec) Unmarshal(encoded []byte, message any) error {
+	err := c.binaryCodec.Unmarshal(encoded, message)
+	if _, isLarge := errors.AsType[*wire.FieldCountError](err); !isLarge {
+		return err
+	}
+	largeResponseMutex.Lock()
+	defer largeResponseMutex.Unlock()
+	return binaryCodec{max(maxResponseFields, len(encoded)/bytesPerResponseField)}.Unmarshal(encoded, message)
 }
 
 type jsonCodec struct{ name string }

@@ -105,3 +105,20 @@ func TestActionWithManyFieldsIsDecoded(t *testing.T) {
 		require.NoError(t, codec.Unmarshal(require.Value(codec.Marshal(request)), &pb.SubmitActionRequest{}))
 	}
 }
+
+func TestResponseMayHaveManyFieldsOnlyInProportionToItsSize(t *testing.T) {
+	codec := NewClientCodec()
+	for name, test := range map[string]struct {
+		certificate *pb.Certificate
+		isAccepted  bool
+	}{
+		"empty attempts": {&pb.Certificate{Attempts: slices.Repeat([]*pb.Attempt{{}}, 600_000)}, false},
+		"many fields":    {&pb.Certificate{InclusionProof: slices.Repeat([][]byte{{1}}, 100_000)}, true},
+		"attempt IDs":    {&pb.Certificate{Ballots: []*pb.BallotProof{{AttemptIds: slices.Repeat([][]byte{make([]byte, 32)}, 600_000)}}}, true},
+	} {
+		err := codec.Unmarshal(require.Value(codec.Marshal(&pb.GetDecisionResponse{Certificate: test.certificate})), &pb.GetDecisionResponse{})
+		if (err == nil) != test.isAccepted {
+			t.Errorf("%s: error is %v, expected acceptance: %t", name, err, test.isAccepted)
+		}
+	}
+}

@@ -28,7 +28,7 @@ func (t *Transport) maintainConnection(ctx context.Context, peer int, lane runlo
 		if conn == nil {
 			return
 		}
-		connectedAt := time.Now()
+		getConnectionAge := clock.StartStopwatch()
 		c, err := t.handshaker.connect(ctx, conn, peer, lane)
 		if err == nil {
 			t.serveConnection(ctx, c)
@@ -39,7 +39,7 @@ func (t *Transport) maintainConnection(ctx context.Context, peer int, lane runlo
 			slices.Reverse(addresses) // Another host may listen at an outdated address.
 		}
 		// A peer that accepts and closes at once must not cause a busy loop. At the start of an epoch, it is soon ready.
-		if !clock.Sleep(ctx, interval-time.Since(connectedAt)) {
+		if !clock.Sleep(ctx, interval-getConnectionAge()) {
 			return
 		}
 	}

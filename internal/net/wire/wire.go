@@ -13,12 +13,19 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
+// FieldCountError is the error of Unmarshal for a message with too many fields.
+type FieldCountError struct{ Count, MaxCount int }
+
+func (e *FieldCountError) Error() string {
+	return fmt.Sprintf("message has %d fields, expected at most %d", e.Count, e.MaxCount)
+}
+
 // Unmarshal is signing.Unmarshal for a message that has, with its submessages, at most maxFieldCount fields.
 func Unmarshal(encoded []byte, message proto.Message, maxFieldCount int) error {
 	const minFieldBytes = 2
 	if len(encoded)/minFieldBytes > maxFieldCount {
 		if count := countFields(encoded, message.ProtoReflect().Descriptor()); count > maxFieldCount {
-			return fmt.Errorf("message has %d fields, expected at most %d", count, maxFieldCount)
+			return &FieldCountError{count, maxFieldCount}
 		}
 	}
 	return signing.Unmarshal(encoded, message)

@@ -190,6 +190,16 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 		return err
 	}
 	defer lease.close()
+	// Only an action may have so many fields that concurrent decoding alone would exhaust the memory.
+	if procedure == declogv1connect.DecisionServiceSubmitActionProcedure {
+		bodyBytes := request.ContentLength
+		if bodyBytes < 0 {
+			bodyBytes = maxBytes
+		}
+		if err := lease.reserveBytes(rpc.EstimateDecodedActionBytes(bodyBytes)); err != nil {
+			return err
+		}
+	}
 	request = request.WithContext(context.WithValue(ctx, callerKey{}, caller{
 		client: client, state: authorized.state, lease: lease, procedure: procedure, checkAccess: checkAccess,
 		sendProgress: func(progress rpc.Progress) { rpc.SendProgress(response, request, progress) },

@@ -14,16 +14,16 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// stallUploads opens uploads that send no body, until the first validator refuses one.
-func (c *testCluster) stallUploads(t *testing.T, clientName string) {
+// stallUploads opens uploads that send no body, until the first validator refuses one. It returns the number of the others.
+func (c *testCluster) stallUploads(t *testing.T, clientName, procedure string, bodyBytes int64) int {
 	httpClient := newHTTPClient(t, newTLSConfig(clientName), true)
-	for {
+	for admittedCount := 0; ; admittedCount++ {
 		body, writer := io.Pipe()
 		t.Cleanup(func() { writer.Close() })
 		isAdmitted := make(chan bool, 2)
 		ctx := httptrace.WithClientTrace(c.ctx, &httptrace.ClientTrace{Got100Continue: func() { isAdmitted <- true }})
-		request := require.Value(http.NewRequestWithContext(ctx, http.MethodPost, "https://"+c.endpoints[0]+declogv1connect.DecisionServiceSubmitProcedure, body))
-		request.ContentLength, request.Header = 2<<20, http.Header{"Content-Type": {"application/proto"}, "Expect": {"100-continue"}}
+		request := require.Value(http.NewRequestWithContext(ctx, http.MethodPost, "https://"+c.endpoints[0]+procedure, body))
+		request.ContentLength, request.Header = bodyBytes, http.Header{"Content-Type": {"application/proto"}, "Expect": {"100-continue"}}
 		go func() {
 			if response, err := httpClient.Do(request); err == nil {
 				defer response.Body.Close()
@@ -31,7 +31,7 @@ func (c *testCluster) stallUploads(t *testing.T, clientName string) {
 			isAdmitted <- false
 		}()
 		if !<-isAdmitted {
-			return
+			return admittedCount
 		}
 	}
 }
@@ -46,7 +46,7 @@ func TestStalledUploadsLockNoClientOut(t *testing.T) {
 		}
 	}), 4, 0)
 	for _, name := range stallers {
-		cluster.stallUploads(t, name)
+		cluster.stallUploads(t, name, declogv1connect.DecisionServiceSubmitProcedure, 2<<20)
 	}
 	service := connectAs(t, genesistest.ClientName, cluster.endpoints[0])
 	request := require.Value(cluster.client.SignRequest(cluster.newRequest(0, workload.Valid), false))
@@ -59,5 +59,15 @@ func TestStalledUploadsLockNoClientOut(t *testing.T) {
 	require.NoError(t, getError(service.Submit(cluster.ctx, request)))
 	if after := require.Value(service.GetDecision(cluster.ctx, lookup)); after.GetCertificate() == nil {
 		t.Errorf("the lookup of a decided proposal gives {%v}, expected its receipt", after)
+	}
+}
+
+func TestActionIsChargedForItsDecodedSizeBeforeItIsRead(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 4)
+	largeCount := cluster.stallUploads(t, "operator", declogv1connect.DecisionServiceSubmitActionProcedure, 256<<10)
+	smallCount := cluster.stallUploads(t, genesistest.ClientName, declogv1connect.DecisionServiceSubmitActionProcedure, 8<<10)
+	if largeCount != 1 || smallCount < 16 {
+		t.Errorf("%d large and %d small actions are admitted at once, expected 1 and at least 16", largeCount, smallCount)
 	}
 }

@@ -59,12 +59,14 @@ func newLimiter(clientLimit usage) *limiter {
 	}
 }
 
-// lease is one request's share of the limits. limiter.mutex guards held and element.
+// lease is one request's share of the limits. limiter.mutex guards held, reservedBytes and element.
 type lease struct {
 	limiter *limiter
 	client  string
 	abort   func()
 	held    usage
+	// reservedBytes is the part of held that reserveBytes has added.
+	reservedBytes int64
 	// element is nil once the lease is closed.
 	element *list.Element
 }
@@ -129,10 +131,25 @@ func (l *lease) addBytes(byteCount int64) error {
 	return l.increase(usage{byteCount: byteCount})
 }
 
+// reserveBytes is addBytes for the memory of the decoded request. It replaces the amount of an earlier call.
+func (l *lease) reserveBytes(byteCount int64) error {
+	l.limiter.mutex.Lock()
+	defer l.limiter.mutex.Unlock()
+	if l.element == nil {
+		return newLimitError("validator", l.limiter.total)
+	}
+	l.record(usage{byteCount: -l.reservedBytes})
+	heldBytes := l.held.byteCount
+	err := l.increase(usage{byteCount: byteCount})
+	l.reservedBytes = l.held.byteCount - heldBytes
+	return err
+}
+
 func (l *lease) releaseBytes() {
 	l.limiter.mutex.Lock()
 	defer l.limiter.mutex.Unlock()
 	l.record(usage{byteCount: -l.held.byteCount})
+	l.reservedBytes = 0
 }
 
 func (l *lease) close() {

@@ -116,7 +116,7 @@ func NewServer(config Config) *Server {
 	options := connect.WithHandlerOptions(
 		rpc.NewHandlerOptions(),
 		connect.WithReadMaxBytes(int(max(getMaxRequestBytes(config.Log), maxActionRequestBytes))),
-		connect.WithInterceptors(observeHandler(config), connect.UnaryInterceptorFunc(barrier.enforceFreshness)),
+		connect.WithInterceptors(observeHandler(config), connect.UnaryInterceptorFunc(chargeDecodedRequest), connect.UnaryInterceptorFunc(barrier.enforceFreshness)),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(barrier.wrapHandler), attachEpochs(config.Log)),
 		connect.WithInterceptors(config.Interceptors...),
 	)

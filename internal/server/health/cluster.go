@@ -50,8 +50,12 @@ type Cluster struct {
 // CollectCluster asks every endpoint for its status, and then reads the configuration. Each step has the given timeout.
 func CollectCluster(ctx context.Context, source Source, timeout time.Duration) *Cluster {
 	c := &Cluster{}
+	var addresses []string
 	for c.Log != source.GetLatestEpoch() { // A new epoch changes the endpoints.
-		c.Log = source.GetLatestEpoch()
+		c.Log, addresses = source.GetLatestEpoch(), source.GetEndpoints()
+		c.Endpoints = collectEndpoints(ctx, source, timeout)
+	}
+	if !slices.Equal(addresses, source.GetEndpoints()) { // The failures have revealed validators at their former addresses.
 		c.Endpoints = collectEndpoints(ctx, source, timeout)
 	}
 	c.discardAliases()

@@ -32,7 +32,7 @@ type Config struct {
 	IsReadOnly bool `toml:"-"`
 	// MemoryBytes is the memory budget. 0 selects a share of the machine or cgroup, of at most 2 GiB.
 	MemoryBytes int64 `toml:"memory_bytes,omitempty"`
-	// EntryLeaseSeconds is how long a validator that is cut off serves entries and receipts. 0 selects governance.MaxEntryLease.
+	// EntryLeaseSeconds is how long a validator that is cut off serves entries and receipts. 0, which a file cannot have, selects governance.MaxEntryLease.
 	EntryLeaseSeconds int64 `toml:"entry_lease_seconds,omitempty"`
 	// OwnsProcess means that the heap is this validator's alone. Only then does the memory budget apply.
 	OwnsProcess bool `toml:"-"`
@@ -60,12 +60,16 @@ type Config struct {
 
 // ReadConfig reads a node.toml and resolves its paths against the file's directory.
 func ReadConfig(path string) (Config, error) {
-	config := Config{SimulatedJudge: simulated.NewDefaultConfig()}
+	maxLeaseSeconds := int64(governance.MaxEntryLease.Seconds())
+	config := Config{SimulatedJudge: simulated.NewDefaultConfig(), EntryLeaseSeconds: maxLeaseSeconds}
 	if err := tomlfile.Read(path, &config); err != nil {
 		return Config{}, err
 	}
 	if err := config.validate(); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	if config.EntryLeaseSeconds < 1 || config.EntryLeaseSeconds > maxLeaseSeconds {
+		return Config{}, fmt.Errorf("%s: entry_lease_seconds is %d, expected 1 to %d", path, config.EntryLeaseSeconds, maxLeaseSeconds)
 	}
 	for _, field := range []*string{&config.Genesis, &config.KeyFile, &config.NextKeyFile, &config.DataDirectory, &config.WatermarkDirectory} {
 		if *field != "" && !filepath.IsAbs(*field) {
@@ -96,9 +100,6 @@ func (c *Config) validate() error {
 	}
 	if c.MemoryBytes != 0 && c.MemoryBytes < minMemoryBudgetBytes {
 		return fmt.Errorf("memory_bytes is %d, expected at least %d", c.MemoryBytes, minMemoryBudgetBytes)
-	}
-	if maxSeconds := int64(governance.MaxEntryLease.Seconds()); c.EntryLeaseSeconds < 0 || c.EntryLeaseSeconds > maxSeconds {
-		return fmt.Errorf("entry_lease_seconds is %d, expected 1 to %d", c.EntryLeaseSeconds, maxSeconds)
 	}
 	for _, seed := range c.Seeds {
 		if _, _, err := net.SplitHostPort(seed); err != nil {
