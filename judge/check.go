@@ -67,6 +67,7 @@ func CheckJudgment(c *justification.Case, judgment Judgment) Judgment {
 
 // addCitations gives an endorsement the validator's citations, and makes a rejection cite the whole item in place of a missing location.
 // It never chooses a rejection's item, because citing an attested one can withdraw another client's commit.
+// A rejection that names no existing item cites the first obligation without an item, which counts as a vote and withdraws nothing.
 func addCitations(c *justification.Case, vote *pb.Vote) *pb.Vote {
 	completed := &pb.Vote{Verdict: vote.GetVerdict()}
 	switch vote.GetVerdict() {
@@ -77,7 +78,18 @@ func addCitations(c *justification.Case, vote *pb.Vote) *pb.Vote {
 			if justification.CheckCitation(c, vote.GetVerdict(), citation) != nil {
 				citation = &pb.Citation{Item: citation.GetItem()}
 			}
-			completed.Citations = append(completed.Citations, citation)
+			isRepeated := slices.ContainsFunc(completed.Citations, func(other *pb.Citation) bool {
+				return other.GetObligation() == citation.GetObligation() && other.GetItem() == citation.GetItem()
+			})
+			if !isRepeated && justification.CheckCitation(c, vote.GetVerdict(), citation) == nil {
+				completed.Citations = append(completed.Citations, citation)
+			}
+		}
+		if len(completed.Citations) == 0 {
+			completed.Citations = []*pb.Citation{{Obligation: 1}}
+			if _, unmet := justification.FindSupport(c); unmet != nil {
+				completed.Citations[0].Obligation = uint32(unmet.Number)
+			}
 		}
 	default:
 		return vote

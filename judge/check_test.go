@@ -134,8 +134,9 @@ func FuzzSearchAgreesWithCheck(f *testing.F) {
 func TestValidatorNeverChoosesTheItemOfARejection(t *testing.T) {
 	for _, citations := range [][]*pb.Citation{nil, {{}}, {{Item: 2}}} {
 		answer := judge.Judgment{Vote: &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: citations}, DelegatesCitations: true}
-		if checked := judge.CheckJudgment(buildLogCase("true", nil, "a"), answer); checked.Vote.GetVerdict() != pb.Verdict_VERDICT_ABSTAIN || checked.CheckErr == nil {
-			t.Errorf("citations %v: the judgment is %+v, expected an abstention with its cause", citations, checked)
+		checked := judge.CheckJudgment(buildLogCase("true", nil, "a"), answer)
+		if cited := checked.Vote.GetCitations(); checked.Vote.GetVerdict() != pb.Verdict_VERDICT_REJECT || len(cited) != 1 || cited[0].GetItem() != 0 {
+			t.Errorf("citations %v: the judgment is %+v, expected a rejection that cites no item", citations, checked)
 		}
 	}
 }

@@ -25,11 +25,13 @@ var (
 	// preamble matches a byte order mark and the reasoning that some servers leave before the answer.
 	preamble  = regexp.MustCompile(`(?s)^\x{feff}?\s*(<think>.*?</think>)?`)
 	codeFence = regexp.MustCompile("(?is)^```(?:json)?(.*)```$")
+	// rejectionMember also matches in an object that is incomplete or has a duplicate key.
+	rejectionMember = regexp.MustCompile(`(?i)"verdict"\s*:\s*"\s*reject\s*"`)
 	// leadingNumber matches the item or the line in values such as 2.0, "2", "item #2" and [2, 3], and no name such as "2.json".
 	leadingNumber = regexp.MustCompile(`(?i)^[\[\s]*(?:item|L)?[\s#]*(\d+)(?:$|[\s,\]])`)
 )
 
-// parseAnswer accepts one JSON object without duplicate keys, in any letter case.
+// parseAnswer accepts one JSON object without duplicate keys, in any letter case. A rejection counts without that, and then names no item.
 func parseAnswer(text string) (vote *pb.Vote, rationale string, err error) {
 	text = strings.TrimSpace(preamble.ReplaceAllString(text, ""))
 	text = strings.TrimSpace(codeFence.ReplaceAllString(text, "$1"))
@@ -42,6 +44,9 @@ func parseAnswer(text string) (vote *pb.Vote, rationale string, err error) {
 	}
 	var answer modelAnswer
 	if err := json.Unmarshal([]byte(object), &answer, json.MatchCaseInsensitiveNames(true)); err != nil {
+		if rejectionMember.MatchString(text) && !strings.HasPrefix(text, "<think>") {
+			return &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT}, strings.ToValidUTF8(text, ""), nil
+		}
 		return nil, "", fmt.Errorf("the model's answer is not the requested JSON object: %w", err)
 	}
 	switch strings.ToLower(strings.TrimSpace(answer.Verdict)) {

@@ -74,21 +74,13 @@ func (r *chatResponse) getFinishReason() string { return strings.ToLower(r.Choic
 // errNoAnswer may be due to the case or to an outage. It must not become an abstention, which a calibration would record as a vote.
 var errNoAnswer = errors.New("the model gave no answer")
 
-// parseVote returns an error unless the model read all of prompt and gave one complete, unambiguous answer.
+// parseVote returns an error unless the model read all of prompt, and gave a rejection or one complete, unambiguous answer.
 func (r *chatResponse) parseVote(prompt string) (vote *pb.Vote, rationale string, err error) {
-	choice := r.Choices[0]
 	if actual, minimum := r.Usage.PromptTokens, estimateMinTokens(prompt); actual > 0 && actual < minimum {
 		return nil, "", fmt.Errorf("%w: usage.prompt_tokens is %d, expected at least %d for %d bytes; raise its context length",
 			errTruncated, actual, minimum, len(prompt))
 	}
-	switch reason := r.getFinishReason(); {
-	case choice.Message.Refusal != "":
-		return nil, "", fmt.Errorf("the model refused to answer: %.500q", choice.Message.Refusal)
-	case incompleteFinishReasons[reason]:
-		return nil, "", fmt.Errorf("the model's answer is incomplete: finish_reason is %q", reason)
-	case !completeFinishReasons[reason]:
-		return nil, "", fmt.Errorf("%w: finish_reason %.100q is unknown", errNoAnswer, reason)
-	}
+	choice, hasRefusal := r.Choices[0], false
 	var text strings.Builder
 	for _, part := range gjson.ParseBytes(choice.Message.Content).Array() {
 		switch kind := part.Get("type").Str; {
@@ -97,13 +89,26 @@ func (r *chatResponse) parseVote(prompt string) (vote *pb.Vote, rationale string
 		case kind == "text" || kind == "output_text":
 			text.WriteString(part.Get("text").Str)
 		case kind == "refusal":
-			return nil, "", errors.New("the model refused to answer")
+			hasRefusal = true
 		}
+	}
+	if vote, rationale, err = parseAnswer(text.String()); vote.GetVerdict() == pb.Verdict_VERDICT_REJECT {
+		return vote, rationale, nil
+	}
+	switch reason := r.getFinishReason(); {
+	case choice.Message.Refusal != "":
+		return nil, "", fmt.Errorf("the model refused to answer: %.500q", choice.Message.Refusal)
+	case incompleteFinishReasons[reason]:
+		return nil, "", fmt.Errorf("the model's answer is incomplete: finish_reason is %q", reason)
+	case !completeFinishReasons[reason]:
+		return nil, "", fmt.Errorf("%w: finish_reason %.100q is unknown", errNoAnswer, reason)
+	case hasRefusal:
+		return nil, "", errors.New("the model refused to answer")
 	}
 	if strings.TrimSpace(text.String()) == "" {
 		return nil, "", fmt.Errorf("%w: message.content is empty", errNoAnswer)
 	}
-	if vote, rationale, err = parseAnswer(text.String()); err != nil && r.getFinishReason() == "" {
+	if err != nil && r.getFinishReason() == "" {
 		return nil, "", fmt.Errorf("%w: finish_reason is missing, so the generation may have been interrupted: %w", errNoAnswer, err)
 	}
 	if r.Usage.PromptTokens <= 0 {

@@ -27,9 +27,17 @@ def build_object(members: list[tuple[str, Any]]) -> dict[str, Any]:
     return result
 
 
-def parse_answer(content: str) -> dict[str, Any]:
-    """Keep a rejection whatever the types of its other members, which JSON mode does not constrain."""
-    if str((answer := json.loads(content, object_pairs_hook=build_object))["verdict"]).strip().lower() != "reject":
+def parse_answer(content: str, finish_reason: object) -> dict[str, Any]:
+    """Keep a rejection even if it is incomplete or has a duplicate key, and whatever the types of its other members, which JSON mode does not constrain."""
+    try:
+        answer = json.loads(content, object_pairs_hook=build_object)
+    except ValueError:
+        if not re.search(r'(?i)"verdict"\s*:\s*"\s*reject\s*"', content):
+            raise
+        answer = {"verdict": "reject", "rationale": content}
+    if str(answer["verdict"]).strip().lower() != "reject":
+        if finish_reason != "stop":
+            raise ValueError(f"finish_reason is {finish_reason!r}, expected 'stop'")
         return dict(json.loads(content))
     item = re.match(r"(?ai)[\[\s']*(?:item)?[\s#]*(\d{1,9})(?:\.0)?(?:$|[\s,'\]])", str(answer.get("item")))
     return {"verdict": "reject", "item": int(item[1]) if item else 0, **{name: str(answer.get(name) or "") for name in ("location", "rationale")}}
@@ -46,9 +54,7 @@ def judge_case(policy: dict[str, Any], case: dict[str, Any]) -> dict[str, Any]:
     with urlopen(request, timeout=120) as response:
         completion = json.load(response)
     choice, usage = completion["choices"][0], completion["usage"]
-    if choice.get("finish_reason") != "stop":
-        raise ValueError(f"finish_reason is {choice.get('finish_reason')!r}, expected 'stop'")
-    return {**parse_answer(choice["message"]["content"]), "judge_version": f"{completion['model']}/{PROMPT_VERSION}",
+    return {**parse_answer(choice["message"]["content"], choice.get("finish_reason")), "judge_version": f"{completion['model']}/{PROMPT_VERSION}",
             "input_tokens": usage["prompt_tokens"], "output_tokens": usage["completion_tokens"]}
 
 

@@ -13,4 +13,5 @@
 **Cost.** An error on a case keeps its slot for that time, causes up to ten probes a second, and is not yet stored, so a validator's restart then repeats the call.
 Release 0.4 repeated an error after any later outage. That gave uncounted draws to a judge that fails instead of rejecting, which is worse than an escalation.
 
-**Still seen once.** On saturated CPUs and with the fix, the script escalated 1 of 30 valid proposals. It stays as an expected failure that depends on timing.
+**A second cause.** With that fix, the script still escalated 1 of 30 valid proposals once. One probe that passes by chance also permitted the next delivery, so the onset of one outage could use up all four. After a second failure, the case now waits until probes have passed for the same 5 s.
+`TestOnsetOfAnOutageUsesUpNoRepetitions` fails without that. We did not confirm that the one escalation had this cause. A case that has failed twice resumes 5 s later after an outage.

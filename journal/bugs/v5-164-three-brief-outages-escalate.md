@@ -11,3 +11,6 @@
 **Test.** `TestProviderFailureIsRepeatedWithinItsLimits`, which fails without the fix.
 
 **Cost.** Release 0.4 went on repeating until the deadline, so it could commit after four outages. It thereby also drew a case that stops its agent without a limit, which is worse. The two cannot be told apart.
+
+**Since then.** Outages that are less than 5 s apart count as one from the second on ([V5-163](v5-163-gradual-outage-escalates.md)). Four deliveries that each end in an outage remain final.
+An agent that a case crashes, and that restarts, gives the validator the same answers at the same times. The manual states this limit, and the row "four outages" of the test requires it.

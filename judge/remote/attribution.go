@@ -30,8 +30,10 @@ const (
 
 // caseFailures is an endpoint's record of the unexplained failures on one case.
 type caseFailures struct {
-	count    int
-	latestAt time.Time
+	count int
+	// unusableCount of them were unusable answers, which a resumable agent keeps under their call IDs.
+	unusableCount int
+	latestAt      time.Time
 }
 
 // deliverCase returns resultCaseError or resultTimeout only for a failure that is due to the case. It releases the mutex while it waits.
@@ -39,6 +41,9 @@ func (e *endpoint) deliverCase(ctx context.Context, current *call, c *justificat
 	caseID := current.id
 	if result, isPermitted := e.permitRepetition(ctx, caseID); !isPermitted {
 		return result
+	}
+	if failures, _ := e.failedCases.Get(caseID); failures.unusableCount > 0 {
+		current.id = signing.Hash("judge-call", caseID[:], []byte{byte(failures.unusableCount)})
 	}
 	for current.startedAt = e.agent.getHealthTime(); ; {
 		if err := e.permitDelivery(ctx, current); err != nil {
@@ -61,16 +66,18 @@ func (e *endpoint) deliverCase(ctx context.Context, current *call, c *justificat
 			probeResult = e.awaitConclusiveProbe(ctx)
 		}
 		mayResume := e.isResumable && errors.Is(result.err, errConnectionLost)
-		if current.isLive && !mayResume && result.kind != resultTimeout && probeResult.kind == resultAssessed {
+		if current.isLive && !mayResume && result.kind != resultTimeout && !result.isUnusableAnswer() && probeResult.kind == resultAssessed {
 			e.releaseSlot(current) // No result of confirmHealth leads to another request in this call.
+			e.confirmingCount++
 			probeResult = e.confirmHealth(ctx, failedAt)
+			e.confirmingCount--
 		}
 		switch {
 		case probeResult.kind == resultCanceled:
 			return probeResult
 		case probeResult.kind != resultFailed && !mayResume:
 			return e.attributeToCase(result, current.isLive)
-		case e.recordFailure(caseID) > maxUnexplainedFailures:
+		case e.recordFailure(caseID, result) > maxUnexplainedFailures:
 			return e.newCaseError()
 		case probeResult.kind != resultFailed:
 		case errors.Is(result.err, errLost):
@@ -102,16 +109,21 @@ func (r callResult) isVersionMismatch() bool {
 	return r.judgment.Vote.GetAbstentionReason() == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH
 }
 
+// isUnusableAnswer reports that the agent got no verdict from its model. A model whose output has degenerated does that on every case.
+func (r callResult) isUnusableAnswer() bool {
+	return r.judgment.Vote.GetAbstentionReason() == pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED
+}
+
 func (e *endpoint) newCaseError() callResult {
 	return callResult{kind: resultCaseError, judgment: newFailureJudgment(e.config.JudgeVersion, pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE)}
 }
 
-// attributeToCase keeps the reason of a timeout, whose repetition the ledger can count, and of a calibration case's version mismatch.
+// attributeToCase keeps an unusable answer, the reason of a timeout, whose repetition the ledger can count, and of a calibration case's version mismatch.
 func (e *endpoint) attributeToCase(result callResult, isLive bool) callResult {
 	if result.err != nil {
 		e.logWarning("the agent failed on a case", "error", result.err)
 	}
-	if result.kind == resultTimeout {
+	if result.kind == resultTimeout || result.isUnusableAnswer() {
 		return result
 	}
 	if result.isVersionMismatch() && !isLive {
@@ -127,27 +139,37 @@ func attributeToProvider(result, probeResult callResult) callResult {
 		return result
 	case result.kind == resultTimeout:
 		result.judgment = judge.Judgment{}
+	case result.isUnusableAnswer():
+		result.judgment = newFailureJudgment(result.judgment.Version, pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE)
 	}
 	return callResult{kind: resultFailed, judgment: result.judgment, err: cmp.Or(result.err, probeResult.err)}
 }
 
 // recordFailure returns the new count of the case's unexplained failures.
-func (e *endpoint) recordFailure(caseID signing.Digest) int {
+func (e *endpoint) recordFailure(caseID signing.Digest, result callResult) int {
 	failures, _ := e.failedCases.Get(caseID)
-	e.failedCases.Add(caseID, caseFailures{count: failures.count + 1, latestAt: e.agent.getHealthTime()})
-	return failures.count + 1
+	if failures.count, failures.latestAt = failures.count+1, e.agent.getHealthTime(); result.isUnusableAnswer() {
+		failures.unusableCount++
+	}
+	e.failedCases.Add(caseID, failures)
+	return failures.count
 }
 
 // permitRepetition withholds a case that has failed here until the endpoint has assessed a probe, so that one outage counts once.
+// After a second failure, probes must have passed for the confirmation time, because they pass by chance while a provider degrades.
 func (e *endpoint) permitRepetition(ctx context.Context, caseID signing.Digest) (refusal callResult, isPermitted bool) {
 	failures, hasFailed := e.failedCases.Get(caseID)
+	result := callResult{kind: resultAssessed}
 	switch {
 	case failures.count > maxUnexplainedFailures:
 		return e.newCaseError(), false
-	case !hasFailed || e.probePassedAt.After(failures.latestAt):
-		return callResult{}, true
+	case hasFailed && !e.probePassedAt.After(failures.latestAt):
+		result = e.awaitConclusiveProbe(ctx)
 	}
-	switch result := e.awaitConclusiveProbe(ctx); result.kind {
+	if failures.count > 1 && result.kind == resultAssessed {
+		result = e.confirmHealth(ctx, e.probeFailedAt)
+	}
+	switch result.kind {
 	case resultCaseError:
 		return e.newCaseError(), false
 	case resultFailed:
@@ -159,8 +181,6 @@ func (e *endpoint) permitRepetition(ctx context.Context, caseID signing.Digest) 
 
 // confirmHealth probes until one fails, or the confirmation time after failedAt has passed.
 func (e *endpoint) confirmHealth(ctx context.Context, failedAt time.Time) callResult {
-	e.confirmingCount++
-	defer func() { e.confirmingCount-- }()
 	result := callResult{kind: resultAssessed}
 	for result.kind == resultAssessed && e.agent.getHealthTime().Sub(failedAt) < min(maxConfirmationTime, e.agent.options.JudgeTimeout/3) {
 		result = e.awaitConclusiveProbe(ctx)

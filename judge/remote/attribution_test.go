@@ -202,6 +202,46 @@ func TestProviderFailureIsRepeatedWithinItsLimits(t *testing.T) {
 	}
 }
 
+// Each delivery fails during the onset, in which every second probe passes.
+func TestOnsetOfAnOutageUsesUpNoRepetitions(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	const onsetProbeCount = 12
+	var probeCount, isStarted = atomic.Int64{}, atomic.Bool{}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var hasFailed bool
+		if isProbeRequest(request) {
+			hasFailed = isStarted.Load() && probeCount.Add(1) < onsetProbeCount && probeCount.Load()%2 == 1
+		} else {
+			isStarted.Store(true)
+			hasFailed = probeCount.Load() < onsetProbeCount-2
+		}
+		writeScriptedResponse(writer, map[bool]string{false: responseEndorse, true: response500}[hasFailed])
+	}))
+	t.Cleanup(server.Close)
+	c, options := buildLiveCase(t)
+	if vote := judgeUntilFinal(t, newProbedRouter(t, options, Config{JudgeVersion: "v1", Address: server.URL}), c); vote.GetVerdict() != pb.Verdict_VERDICT_ENDORSE {
+		t.Errorf("the vote is {%v} after %d probes, expected an endorsement", vote, probeCount.Load())
+	}
+}
+
+func TestUnusableAnswersOnTheProbeTooAreAFailureOfTheProvider(t *testing.T) {
+	t.Parallel()
+	mock := startMockEndpoint(t)
+	c, options := buildLiveCase(t)
+	router := newProbedRouter(t, options, mock.Config)
+	mock.setBehavior(judgeFunc(func(context.Context, *justification.Case) (judge.Judgment, error) {
+		return newFailureJudgment("v1", pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED), nil
+	}))
+	_, err := router.Judge(t.Context(), c)
+	require.ErrorIs(t, err, ErrUnavailable)
+	waitForFaults(t, router, 1)
+	mock.setBehavior(newRejecter("v1"))
+	if vote := judgeUntilFinal(t, router, c); vote.GetVerdict() != pb.Verdict_VERDICT_REJECT {
+		t.Errorf("the vote after the recovery is {%v}, expected a rejection", vote)
+	}
+}
+
 func TestStreamResetOfAWorkingAgentIsFinal(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()

@@ -38,7 +38,7 @@ type endpoint struct {
 	connections []*connection
 	// usedSlotCount and slotlessCount together count the calls in progress. Neither exceeds maxConcurrency.
 	maxConcurrency, usedSlotCount, slotlessCount int
-	// confirmingCount counts the calls in confirmHealth, which have no request at the agent and are in neither count above.
+	// confirmingCount counts the calls in confirmHealth after an error, which have no request at the agent and are in neither count above.
 	confirmingCount int
 	// isResumable is the agent's latest JudgeResponse.resumable.
 	isResumable, isClosed bool
@@ -195,7 +195,11 @@ func (e *endpoint) exchangeCase(ctx context.Context, client *Client, current *ca
 			response.Vote.AbstentionReason = pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN
 		}
 		e.observeConcurrency(current.startedAt)
-		return callResult{kind: resultAssessed, judgment: decodeJudgment(response)}
+		result := callResult{kind: resultAssessed, judgment: decodeJudgment(response)}
+		if result.isUnusableAnswer() {
+			result.kind = resultCaseError
+		}
+		return result
 	case ctx.Err() != nil:
 		return callResult{kind: resultCanceled, err: context.Cause(ctx)}
 	case !time.Now().Before(deadline) || connect.CodeOf(err) == connect.CodeDeadlineExceeded && !errors.Is(err, ErrUnavailable):

@@ -299,6 +299,9 @@ func (e *endpoint) startDueProbe(now time.Time) {
 }
 
 func (e *endpoint) observeProbe(startedAt, now time.Time, result callResult) {
+	if result.isUnusableAnswer() {
+		result = e.newCaseError()
+	}
 	if result.kind == resultAssessed && judge.IsFailureReason(result.judgment.Vote.GetAbstentionReason()) {
 		result.kind = resultCaseError
 	}

@@ -293,7 +293,10 @@ func TestRateLimitsAreNoFailure(t *testing.T) {
 
 func TestAgentsAbstentionIsFinalWhateverItsReason(t *testing.T) {
 	var reason atomic.Int32
-	address := startAgent(t, loopbackAddress, "", nil, judgeFunc(func(context.Context, *justification.Case) (judge.Judgment, error) {
+	address := startAgent(t, loopbackAddress, "", nil, judgeFunc(func(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+		if c.Policy.Source.GetDomain() == "probe" {
+			return newRejecter("v1").Judge(ctx, c)
+		}
 		return judge.Judgment{Version: "v1", Vote: &pb.Vote{Verdict: pb.Verdict_VERDICT_ABSTAIN, AbstentionReason: pb.AbstentionReason(reason.Load()), MissingObligation: 1}}, nil
 	}))
 	router := newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: address})

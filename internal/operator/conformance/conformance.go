@@ -14,6 +14,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -141,7 +142,12 @@ func (c *checker) checkCase(ctx context.Context, source *workload.Case, expected
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	judgment, err := judge.JudgeCase(ctx, judged, c.agent.Judge)
+	var delegatesCitations bool
+	judgment, err := judge.JudgeCase(ctx, judged, func(ctx context.Context, judged *justification.Case) (judge.Judgment, error) {
+		answer, err := c.agent.Judge(ctx, judged)
+		delegatesCitations = answer.DelegatesCitations
+		return answer, err
+	})
 	if delay := judge.GetRetryDelay(err); delay > 0 {
 		return fmt.Errorf("%w (retry after %v)", err, delay.Round(time.Millisecond))
 	} else if err != nil {
@@ -152,6 +158,9 @@ func (c *checker) checkCase(ctx context.Context, source *workload.Case, expected
 	}
 	if judgment.CheckErr != nil {
 		return fmt.Errorf("a validator would abstain: %w", judgment.CheckErr)
+	}
+	if citations := judgment.Vote.GetCitations(); delegatesCitations && len(citations) > 0 && citations[0].GetItem() == 0 {
+		return errors.New("the rejection names no existing item, so it could withdraw no earlier commit")
 	}
 	switch reason := judgment.Vote.GetAbstentionReason(); reason {
 	case pb.AbstentionReason_ABSTENTION_REASON_UNSPECIFIED:

@@ -1,0 +1,17 @@
+# V5-30: a model with degenerate output counted as healthy
+
+**Found** by a model that tested the connectors' failure reports.
+
+**How it showed.** For 20 s, one lineage's server answered every request with one repeated token. Valid proposals escalated and used up their attempts.
+
+**Cause.** The example agent abstains with `justification_failed` on an unusable answer. The validator took that as an assessment, also of the probe.
+
+**Fix.** That abstention now fails a probe. On a case it waits for one probe: if that fails too, the failure is the provider's, and otherwise the abstention stands.
+
+**Test.** `TestUnusableAnswersOnTheProbeTooAreAFailureOfTheProvider`. `TestAgentsAbstentionIsFinalWhateverItsReason` gave that answer to the probe too, and now answers it.
+
+**Cost.** Each such abstention takes one more call of the model.
+
+**A failed attempt.** The first version repeated the call under its ID, and the resumable agent returned the unusable answer that it had kept. Such a repetition now has a new ID.
+
+**Rejected design.** An error in place of the agent's abstention needs no change in the validator. But one harmful case that is too long for the model would then be a failed call, and prevent every profile.
