@@ -148,16 +148,17 @@ func (o *operations) writeInput(b *testing.B, count, paddingBytes int) (director
 		require.NoError(b, client.WriteProposalFile(filepath.Join(directory, "proposal.json"), o.newRequests(1, paddingBytes)[0]))
 		return directory
 	}
-	changes := make([]string, count)
+	changes, groups := make([]string, count), make([]string, count)
 	for index := range changes {
 		o.caseCount++
+		groups[index] = fmt.Sprintf(`{"address":"data.aws_security_group.g[%[1]d]","mode":"data","type":"aws_security_group","values":{"id":"sg-%[1]d"}}`, o.caseCount)
 		changes[index] = fmt.Sprintf(`{"address":"%[1]s.r[%[2]d]","mode":"managed","type":"%[1]s","name":"r","provider_name":"registry.terraform.io/hashicorp/aws",
 "change":{"actions":["create"],"after":{"security_group_id":"sg-%[2]d","ip_protocol":"tcp","from_port":443,"to_port":443,"cidr_ipv4":"10.0.0.0/16"},"after_unknown":{"id":true}}}`,
 			"aws_vpc_security_group_ingress_rule", o.caseCount)
 	}
 	plan := fmt.Sprintf(`{"format_version":"1.2","terraform_version":"1.11.4","timestamp":%q,"planned_values":{},"resource_changes":[%s],
-"configuration":{"root_module":{"resources":[{"address":"aws_vpc_security_group_ingress_rule.r"}]}}}`,
-		time.Now().UTC().Format(time.RFC3339), strings.Join(changes, ","))
+"configuration":{"root_module":{"resources":[{"address":"aws_vpc_security_group_ingress_rule.r"}]}},"prior_state":{"values":{"root_module":{"resources":[%s]}}}}`,
+		time.Now().UTC().Format(time.RFC3339), strings.Join(changes, ","), strings.Join(groups, ","))
 	require.NoError(b, os.WriteFile(filepath.Join(directory, "plan.json"), []byte(plan), 0o600))
 	o.runCLI(b, directory, "plan plan.json --simulate-evidence CLUSTER")
 	return directory

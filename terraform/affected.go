@@ -2,6 +2,7 @@ package terraform
 
 import (
 	"cmp"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -127,12 +128,16 @@ func (m *resourceMapper) listIdentifiers() (identifiers []identifier) {
 }
 
 // listAffectedNames returns the sorted names under which restrictions and attestations can refer to what the resource changes.
-// A wildcard replaces each part that is unknown or, with hidesSensitiveValues, sensitive, so that restrictions cover every value of it.
+// A wildcard replaces each part that is unknown or, with hidesSensitiveValues, sensitive or in a list that is too long to log, so that restrictions cover every value of it.
 func (m *resourceMapper) listAffectedNames(hidesSensitiveValues bool) []string {
 	names := slices.Concat(m.listGrantedNames(hidesSensitiveValues), m.listKubernetesNames(hidesSensitiveValues), m.listReplicaNames(hidesSensitiveValues), m.listCandidateNames(hidesSensitiveValues))
 	region := m.findRegion()
 	location := strings.NewReplacer("{partition}", findPartition(region), "{region}", cmp.Or(region, "*"), "{account}", cmp.Or(m.findBoundAccount(), "*"))
-	for _, id := range m.listIdentifiers() {
+	identifiers, attributeBytes := m.listIdentifiers(), map[string]int{}
+	for _, id := range identifiers {
+		attributeBytes[id.attribute] += len(id.prefixes) + len(strings.Fields(id.prefixes))*len(fmt.Sprint(id.value))
+	}
+	for _, id := range identifiers {
 		text, isKnown := id.value.(string)
 		if !isKnown && m.plan.isProxied && m.resource.write == nil { // Application.BeginWrite gets the final value.
 			continue
@@ -146,7 +151,7 @@ func (m *resourceMapper) listAffectedNames(hidesSensitiveValues bool) []string {
 		case id.attribute == "secret_id": // The ARN of a secret has a random suffix.
 			text += "-??????"
 		}
-		if !isKnown || hidesSensitiveValues && m.isSensitiveIdentifier(id) {
+		if !isKnown || hidesSensitiveValues && (attributeBytes[id.attribute] > maxValueBytes/2 || m.isSensitiveIdentifier(id)) {
 			if matchesAny(kubernetesTypes, m.resource.Type) { // listKubernetesNames covers every object that the ID can name.
 				continue
 			}
@@ -195,7 +200,7 @@ func (m *resourceMapper) isSensitiveIdentifier(id identifier) bool {
 	change := m.resource.Change
 	text, _ := id.value.(string)
 	// A provider can copy a sensitive value into any identifier, except for the ID of a security group, which AWS generates.
-	return m.hasSensitiveOldValue && id.prefixes != securityGroupPrefixes || m.checkCopies("", text) != nil || credentialURL().MatchString(text) ||
+	return m.hasSensitiveOldValue && id.prefixes != securityGroupPrefixes || m.checkCopies("", text) != nil || credentialURL().MatchString(text) || isCredentialID(id.attribute, text) ||
 		hasMark(selectMarks(change.BeforeSensitive, id.attribute)) || hasMark(selectMarks(change.AfterSensitive, id.attribute))
 }
 

@@ -18,6 +18,32 @@ type argumentPaths struct {
 	expressions []string
 	// dynamicBlocks can make their whole list of blocks unknown.
 	dynamicBlocks []string
+	// ignoredNames are the top-level attributes in ignore_changes, or ignoredAll.
+	ignoredNames []string
+}
+
+const ignoredAll = "all"
+
+// mayIgnoreChange is false only if the sources show that ignore_changes does not select the top-level attribute name.
+func (p *Plan) mayIgnoreChange(address, name string) bool {
+	paths, _ := p.findArgumentPaths(address)
+	return !p.hasDeclarations() || slices.Contains(paths.ignoredNames, name) || slices.Contains(paths.ignoredNames, ignoredAll)
+}
+
+// listIgnoredNames takes the argument ignore_changes. An element that is no reference, such as a quoted name, counts as ignoredAll.
+func listIgnoredNames(expression hcl.Expression) (names []string) {
+	elements, diagnostics := hcl.ExprList(expression)
+	if diagnostics.HasErrors() {
+		return []string{ignoredAll}
+	}
+	for _, element := range elements {
+		traversal, diagnostics := hcl.AbsTraversalForExpr(element)
+		if diagnostics.HasErrors() {
+			return []string{ignoredAll}
+		}
+		names = append(names, traversal.RootName())
+	}
+	return names
 }
 
 // mayConfigure is false only if the provider chooses the unknown value at path.
@@ -76,9 +102,15 @@ func (a *argumentPaths) addBody(path string, body hcl.Body) {
 		for name := range arguments {
 			a.expressions = append(a.expressions, joinAddress(path, name))
 		}
+		if arguments["lifecycle"] != nil || diagnostics.HasErrors() {
+			a.ignoredNames = append(a.ignoredNames, ignoredAll)
+		}
 		return
 	}
 	for name, argument := range native.Attributes {
+		if path == "lifecycle" && name == "ignore_changes" {
+			a.ignoredNames = append(a.ignoredNames, listIgnoredNames(argument.Expr)...)
+		}
 		if value, diagnostics := argument.Expr.Value(nil); diagnostics.HasErrors() || !value.IsWhollyKnown() {
 			a.expressions = append(a.expressions, joinAddress(path, name))
 		}

@@ -22,6 +22,9 @@ var dataStoreTypes = []string{
 // protectionAttributes show that someone meant to keep the data. The provider can override some, as with force_destroy.
 var protectionAttributes = []string{"deletion_protection", "deletion_protection_enabled", "object_lock_configuration", "object_lock_enabled"}
 
+// forceAttributes has the types whose deletion AWS refuses while they hold data, unless the provider empties them because of that attribute.
+var forceAttributes = map[string]string{"aws_ecr_repository": "force_delete", "aws_s3_bucket": "force_destroy"}
+
 // copyAttributes name the data store that another is a copy of, or is copied to.
 var copyAttributes = []string{"replicate_source_db", "replication_configuration", "replication_source_identifier", "snapshot_id", "volume_id"}
 
@@ -95,6 +98,7 @@ func addDeletionChange(m *resourceMapper) {
 		m.addGap("the deletion can also destroy the data of block %s", name)
 	}
 	checkDeletedCopies(m)
+	m.checkUnseenData()
 	if name := m.resource.findSensitiveName(); name != "" {
 		m.err = fmt.Errorf("attribute %s in the ARN of the deleted data store is %w; first apply a plan that removes the mark", name, ErrSensitiveValue)
 	} else if arn := readIdentifier(m, m.before, "arn"); arn != "" {
@@ -104,6 +108,20 @@ func addDeletionChange(m *resourceMapper) {
 		if err := m.checkOldValue("name", m.findOldValueOrigin()); err != nil {
 			m.changes, m.err = nil, cmp.Or(m.err, err)
 		}
+	}
+}
+
+// checkUnseenData reports a gap unless data.delete covers all that the deletion destroys: data from before the reference time, under no protecting tag.
+func (m *resourceMapper) checkUnseenData() {
+	if name := forceAttributes[m.resource.Type]; name != "" && isEmpty(m.before[name]) {
+		return
+	}
+	hasFinalSnapshot := isKnownText(m.before["final_snapshot_identifier"]) && isEmpty(m.before["skip_final_snapshot"])
+	if !hasFinalSnapshot && m.resource.Type != "aws_ebs_snapshot" {
+		m.addGap("the deletion also destroys data that is newer than its backup: stop the writers, and check that the backup has their last data")
+	}
+	if !m.plan.isProxied { // The environment of the planning command can have hidden a tag.
+		m.addGap("the plan can lack a tag that protects the data: check its tags, or use 'declog apply'")
 	}
 }
 

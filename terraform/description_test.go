@@ -97,7 +97,7 @@ func TestOversizedValuesEscalateWithAValuesFile(t *testing.T) {
 		users = append(users, fmt.Sprintf(`"user-%d"`, index))
 	}
 	changes := listChanges(t, formatTaggedDeletion(`"name":"a","location":[`+strings.Join(users, ",")+`]`))
-	checkSummaries(t, changes, []string{"data.delete arn:aws:sqs:r:1:a", "unmapped: the values do not fit into a change"})
+	checkSummaries(t, changes, []string{"data.delete arn:aws:ecr:r:1:repository/a", "unmapped: the values do not fit into a change"})
 	unmapped := changes[1]
 	if getDescription(unmapped, "values_file") != fmt.Sprintf("sha256:%x", sha256.Sum256(unmapped.Values)) || getDescription(unmapped, "old.name") != "a" ||
 		gjson.GetBytes(unmapped.Values, "old.location.599").String() != "user-599" {

@@ -20,7 +20,7 @@ type object = map[string]any
 var instanceKey = regexp.MustCompile(`\[.*\]`)
 
 // completeConfiguration adds what an abbreviated plan lacks: a provider with a constant account, region and default tags,
-// and a block with the known values for each resource that satisfies needsBlock.
+// a block with the known values for each resource that satisfies needsBlock, and the result of listOwners.
 func completeConfiguration(text string, needsBlock func(resource gjson.Result) bool) []byte {
 	var document object
 	if err := json.Unmarshal([]byte(text), &document); err != nil {
@@ -49,7 +49,30 @@ func completeConfiguration(text string, needsBlock func(resource gjson.Result) b
 		}
 	}
 	module["resources"] = blocks
+	if owners := listOwners(text); len(owners) > 0 {
+		state := getObject(getObject(getObject(document, "prior_state"), "values"), "root_module")
+		resources, _ := state["resources"].([]any)
+		state["resources"] = append(resources, owners...)
+	}
 	return require.Value(json.Marshal(document, json.Deterministic(true)))
+}
+
+// outsideOwners is a member of a plan to which completeConfiguration adds no data source.
+const outsideOwners = `"has_outside_owners":true`
+
+// listOwners returns a data source without tags for the security group of each rule, and for the principal of each inline policy.
+func listOwners(text string) (owners []any) {
+	if strings.Contains(text, outsideOwners) {
+		return nil
+	}
+	for _, resource := range gjson.Get(text, "resource_changes").Array() {
+		for attribute, owner := range map[string][2]string{"security_group_id": {"aws_security_group", "id"}, "role": {"aws_iam_role", "name"}, "user": {"aws_iam_user", "user_name"}} {
+			for _, name := range resource.Get("change.[before." + attribute + ",after." + attribute + "]").Array() {
+				owners = append(owners, object{"address": "data." + owner[0] + ".owner", "mode": "data", "type": owner[0], "values": object{owner[1]: name.Str}})
+			}
+		}
+	}
+	return owners
 }
 
 // completePlan returns a document that needs no saved plan.

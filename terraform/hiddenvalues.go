@@ -24,7 +24,7 @@ func (m *resourceMapper) checkHiddenValues() error {
 	if m.mapping.readEffects == nil { // Nobody can remove the mark of a value that the provider computes.
 		maps.DeleteFunc(requested, func(name string, _ any) bool { return !m.plan.mayConfigure(m.resource, name) })
 	}
-	if path := m.resource.findSensitivePath(requested, m.resource.Change.AfterSensitive); path != "" {
+	if path := m.findSensitiveNewPath(requested); path != "" {
 		return fmt.Errorf("attribute %s is %w; %s", path, ErrSensitiveValue, advice)
 	}
 	hasPolicy := slices.ContainsFunc(slices.Collect(maps.Keys(policyAttributes)), func(name string) bool {
@@ -40,6 +40,31 @@ func (m *resourceMapper) checkHiddenValues() error {
 		return fmt.Errorf("attribute %s is %w; %s, or use 'declog apply'", m.unknownPaths[0], ErrUnknownValue, savedPlanAdvice)
 	}
 	return fmt.Errorf("attribute %s is %w; use 'declog apply', which decides on the final value", m.unknownPaths[0], ErrUnknownValue)
+}
+
+// findSensitiveNewPath is findSensitivePath for new values, without the booleans that a block of a new object sets to a constant or leaves to the provider.
+// A sensitive password marks the whole set of blocks that has it.
+func (m *resourceMapper) findSensitiveNewPath(values attributes) string {
+	r, variable := m.resource, attributes{}
+	for name, value := range values {
+		elements, isList := value.([]any)
+		if variable[name] = value; !isList || m.before != nil || r.write != nil || !m.plan.hasDeclarations() {
+			continue
+		}
+		variable[name] = convertElements(elements, func(element any) any {
+			block, isBlock := element.(attributes)
+			if !isBlock {
+				return element
+			}
+			block = maps.Clone(block)
+			maps.DeleteFunc(block, func(member string, memberValue any) bool {
+				_, isBoolean := memberValue.(bool)
+				return isBoolean && !m.plan.mayConfigure(r, name+"."+member)
+			})
+			return block
+		})
+	}
+	return r.findSensitivePath(variable, r.Change.AfterSensitive)
 }
 
 // findSensitivePath returns the first listed attribute of block that is set and has a mark in marks, or "".

@@ -120,10 +120,10 @@ func TestSensitiveRuleCountsTowardTheExposureOfItsGroup(t *testing.T) {
 
 // CL5 and FE6 were false escalations.
 func TestValuesFromPublicParametersAndModulesCommit(t *testing.T) {
-	deletion := formatResources(formatResource("aws_sqs_queue.a", "delete", `"arn":"arn:aws:sqs:r:1:production-legacy"`, ""))
+	deletion := formatResources(formatResource("aws_ecr_repository.a", "delete", `"arn":"arn:aws:ecr:r:1:repository/production-legacy"`, ""))
 	const state = `"configuration":{"root_module":{"resources":[{"address":"data.aws_ssm_parameter.a"}]}},"prior_state":{"values":{"root_module":{"resources":[
 		{"address":"data.aws_ssm_parameter.a","mode":"data","type":"aws_ssm_parameter","values":{"type":"String","value":"production"},"sensitive_values":{"value":true}}]}}}`
-	checkSummaries(t, listChanges(t, addMembers(deletion, state)), []string{"data.delete arn:aws:sqs:r:1:production-legacy"})
+	checkSummaries(t, listChanges(t, addMembers(deletion, state)), []string{"data.delete arn:aws:ecr:r:1:repository/production-legacy"})
 	checkSavedOutcome(t, formatTaggedRule(`"tags_all":{"Team":"web"}`), `provider "aws" {
 		default_tags { tags = module.label.tags }
 	}

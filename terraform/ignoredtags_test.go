@@ -28,7 +28,7 @@ func TestChangeEscalatesIfTheProviderCanIgnoreAProtectionTag(t *testing.T) {
 		source := "locals { keys = [\"LastScanned\"] }\nprovider \"aws\" {\n" + test.source + "\n}"
 		checkSavedOutcome(t, formatPlan(deletion), source, test.expected)
 		checkSavedOutcome(t, formatPlan(rule, group), source, test.expected)
-		checkSavedOutcome(t, formatPlan(rule), source, "committed")
+		checkSavedOutcome(t, addMembers(formatPlan(rule), outsideOwners), source, "escalated")
 
 		// V5-80: an Application reads an owner outside the plan through the provider, which hides the same tags.
 		for _, resource := range []string{rule, formatResource("aws_iam_role_policy.a", "create", "", formatPrincipalPolicy("role", "ci"))} {

@@ -7,21 +7,9 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
-
-// The file system has grown after the plan, so a backup from the reference time lacks data.
-func TestDeletionIsBlockedIfItsStoreHasGainedData(t *testing.T) {
-	const arn = `"arn":"arn:aws:elasticfilesystem:r:1:file-system/fs-1"`
-	const prior = arn + `,"size_in_bytes":[{"value":1}]`
-	write := newWrite("aws_efs_file_system", prior, "")
-	write.ReadObject = func(string) (object, error) { return parseObject(arn + `,"size_in_bytes":[{"value":2}]`), nil }
-	var violation error
-	if step, err := createApplication(t, "", formatResource("aws_efs_file_system.a", "delete", prior, "")).BeginWrite(write); err == nil && step.Workspace == nil {
-		violation = errors.New("the decision on the plan covers the deletion of later data")
-	}
-	knownbug.ExpectFailure(t, "L13", violation, "deletion of later data")
-}
 
 // Terraform creates the replacement of b first, and then deletes the old b.
 func TestDeletionFollowsTheCreationOfEitherOfTwoEqualReplacements(t *testing.T) {
@@ -76,12 +64,31 @@ func TestRestrictionOfABucketDoesNotCoverAResourceOfAnotherProviderWithASecret(t
 	knownbug.ExpectFailure(t, "V4-55", checkRestriction(`{"password":true}`), `affects ["*"`)
 }
 
-// An import block took the ID from a secret output in an earlier plan.
-func TestImportedIDIsNotLoggedByALaterUpdate(t *testing.T) {
-	text := formatCopyPlan("aws_instance", "update", `"id":"contract"`, `"id":"contract","ami":"a"`, formatRemoteState(""))
+// The plan has no trace of the remote state whose secret output named the topic.
+func TestOldNameIsNotLoggedAfterItsSecretSourceHasLeftThePlan(t *testing.T) {
 	var violation error
-	if strings.Contains(formatLoggedText(readSavedPlan(t, text, "")), "contract") {
-		violation = errors.New("the log has the imported ID")
+	if strings.Contains(formatLoggedText(readSavedPlan(t, formatResources(formatResource("aws_sns_topic.a", "delete", `"name":"contract"`, "")), "")), "contract") {
+		violation = errors.New("the log has the old name")
 	}
-	knownbug.ExpectFailure(t, "V5-181", violation, "imported ID")
+	knownbug.ExpectFailure(t, "L17", violation, "old name")
+}
+
+// The group has a freeze tag, which TF_AWS_IGNORE_TAGS_KEYS hid while planning.
+func TestGateDoesNotPassARuleOfAGroupWithAHiddenFreeze(t *testing.T) {
+	var violation error
+	if predictOutcome(formatTaggedRule(`"tags_all":{}`)) == "committed" {
+		violation = errors.New("the rule commits")
+	}
+	knownbug.ExpectFailure(t, "L7", violation, "rule commits")
+}
+
+// Only a claimed change outdates evidence, and an attestor can depend on the absence of the queue.
+func TestExemptCreationHasAChangeThatOutdatesEvidence(t *testing.T) {
+	plan := parsePlan(formatCreation("aws_sqs_queue", `"name":"jobs"`, ""))
+	plan.Exemptions = &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"create"}, Attributes: []string{"*"}}}}
+	var violation error
+	if len(require.Value(plan.ListChanges(nil))) == 0 {
+		violation = errors.New("the creation has no change")
+	}
+	knownbug.ExpectFailure(t, "L11", violation, "has no change")
 }

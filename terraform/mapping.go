@@ -310,7 +310,7 @@ func (m *resourceMapper) indexEffects(mapping resourceType, values attributes) (
 
 // mapResource sets m.changes. With ErrUnknownValue, they cover only the known values and must not be submitted.
 func (m *resourceMapper) mapResource() error {
-	err := cmp.Or(m.checkCode(), m.checkHiddenValues())
+	err := cmp.Or(m.checkCode(), m.checkHiddenValues(), m.checkAdoption(), m.checkIgnoredChanges())
 	if m.mapping.addChanges != nil {
 		if m.describeResource(false) != nil {
 			m.addGap("the values do not fit into a change")

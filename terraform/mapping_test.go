@@ -86,7 +86,7 @@ var mappingCases = map[string]struct {
 	"forget": {"aws_s3_bucket", `"actions":["forget"],"before":{"arn":"arn:aws:s3:::logs"}`,
 		[]string{`unmapped: actions "forget" have no mapping`}},
 	"deletion": {"aws_db_instance", `"actions":["delete"],"before":{"arn":"arn:db","password":"secret"},"before_sensitive":{"password":true}`,
-		[]string{"data.delete arn:db"}},
+		[]string{"data.delete arn:db", "unmapped: " + newerDataGap + "; " + unseenTagGap}},
 	"deletion without values": {"aws_db_instance", `"actions":["delete"]`, []string{`unmapped: actions "delete" have no mapping`}},
 	"replacement": {"aws_s3_bucket", `"actions":["create","delete"],"before":{"arn":"arn:aws:s3:::logs"},"after":{},"after_unknown":{"arn":true}`,
 		[]string{"data.delete arn:aws:s3:::logs", "unmapped: no domain covers the creation or update of a data store"}},
@@ -163,9 +163,9 @@ func TestOnlyAWiderStatementIsANewGrant(t *testing.T) {
 func TestDeletionOfAVolumeWithItsSnapshotEscalates(t *testing.T) {
 	plan := strings.Replace(formatPlan("aws_ebs_snapshot", `"actions":["delete"],"before":{"arn":"arn:snapshot","volume_id":"vol-1"}`), "[",
 		`[{"address":"aws_ebs_volume.a","type":"aws_ebs_volume","provider_name":"aws","change":{"actions":["delete"],"before":{"arn":"arn:volume","id":"vol-1"}}},`, 1)
-	expected := []string{"data.delete arn:volume", "data.delete arn:snapshot", "unmapped: the plan also deletes aws_ebs_volume.a, and one may be the backup of the other"}
-	checkSummaries(t, listChanges(t, plan), expected)
-	checkSummaries(t, listChanges(t, strings.Replace(plan, "vol-1", "vol-2", 1)), expected[:2])
+	expected := []string{"data.delete arn:volume", "unmapped: " + newerDataGap + "; " + unseenTagGap, "data.delete arn:snapshot"}
+	checkSummaries(t, listChanges(t, plan), append(expected, "unmapped: the plan also deletes aws_ebs_volume.a, and one may be the backup of the other; "+unseenTagGap))
+	checkSummaries(t, listChanges(t, strings.Replace(plan, "vol-1", "vol-2", 1)), append(expected, "unmapped: "+unseenTagGap))
 }
 
 func TestDeletionNeedsAWSProvider(t *testing.T) {

@@ -42,7 +42,7 @@ func TestAbsentDefaultTagsWithJSONAloneEscalate(t *testing.T) {
 
 // With -refresh=false, the state's ARN can be in another region than the provider's.
 func TestDeletionNeedsAProvedRegion(t *testing.T) {
-	text := addConfiguration(formatPlan("aws_cloudwatch_log_group", `"actions":["delete"],"before":{"arn":"arn:aws:logs:eu-west-1:`+otherAccount+`:log-group:audit"}`),
+	text := addConfiguration(formatPlan("aws_ecr_repository", `"actions":["delete"],"before":{"arn":"arn:aws:ecr:eu-west-1:`+otherAccount+`:repository/audit"}`),
 		allowedAccount+`,"region":{"references":["local.region"]}`, "")
 	for expression, expected := range map[string]string{`"eu-west-1"`: "committed", `"us-east-1"`: "escalated", `lower("US-EAST-1")`: "escalated", "local.region": "escalated"} {
 		checkSavedOutcome(t, text, fmt.Sprintf("provider \"aws\" { region = local.region }\nlocals { region = %s }", expression), expected)

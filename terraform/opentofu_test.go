@@ -33,6 +33,8 @@ const providerConfiguration = `provider "aws" {
   default_tags {}
 }`
 
+const outsideOwnerGap = "the plan does not show whether its security group or principal asserts a restriction: add a data source for it, or use 'declog apply'"
+
 const callerIdentity = `<GetCallerIdentityResponse><GetCallerIdentityResult>
 <Arn>arn:aws:iam::111122223333:user/example</Arn><Account>111122223333</Account>
 </GetCallerIdentityResult></GetCallerIdentityResponse>`
@@ -98,17 +100,19 @@ func TestOpenTofuPlanWithEveryKindOfChange(t *testing.T) {
 	changes := listSavedChanges(t, saved)
 	checkSummaries(t, changes, []string{
 		"data.delete arn:aws:logs:eu-west-1:111122223333:log-group:old",
-		"unmapped: no domain covers the creation or update of a data store",
+		"unmapped: no domain covers the creation or update of a data store; " + newerDataGap + "; " + unseenTagGap,
 		`access.grant arn:aws:s3:::logs user/bob ["s3:GetObject"] ["arn:aws:s3:::logs/*"] 876000`,
+		"unmapped: " + outsideOwnerGap,
 		"firewall.add_rule terraform/aws_security_group.new ingress tcp 0.0.0.0/0 22 22",
 		"firewall.add_rule terraform/aws_security_group.new ingress tcp ::/0 22 22",
 		"firewall.add_rule terraform/aws_security_group.new egress all 10.0.0.0/8 0 65535",
 		"firewall.remove_rule security-group/sg-2 ingress tcp 10.2.0.0/16 443 443",
 		"firewall.add_rule security-group/sg-2 ingress tcp 10.3.0.0/16 443 443",
 		"firewall.add_rule security-group/sg-1 egress udp 10.0.0.2/32 53 53",
+		"unmapped: " + outsideOwnerGap,
 		"unmapped: resource type aws_ssm_parameter of provider registry.terraform.io/hashicorp/aws has no mapping",
 		"firewall.add_rule security-group/sg-1 egress all fd00::/8 0 65535",
-		"unmapped: a provisioner runs commands",
+		"unmapped: a provisioner runs commands; " + outsideOwnerGap,
 	})
 	for _, secret := range []string{"marked-secret", "unmarked-secret"} {
 		if !bytes.Contains(plan, []byte(secret)) || bytes.Contains(fmt.Append(nil, changes), []byte(secret)) {
@@ -126,6 +130,8 @@ func TestOpenTofuPlanWithStateOperationsAndPostponedReads(t *testing.T) {
 		invocation,
 		`unmapped: actions "forget" have no mapping`,
 		"data.delete arn:aws:logs:eu-west-1:111122223333:log-group:deposed",
+		"unmapped: " + newerDataGap + "; " + unseenTagGap,
 		"firewall.add_rule security-group/sg-1 egress all 10.0.0.0/8 0 65535",
+		"unmapped: " + outsideOwnerGap,
 	})
 }

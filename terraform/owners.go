@@ -1,6 +1,7 @@
 package terraform
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,7 +12,12 @@ import (
 // ownerReference says which attribute of a resource has the ID or name of its owner.
 type ownerReference struct{ attribute, ownerType string }
 
-const groupType = "aws_security_group"
+const (
+	groupType        = "aws_security_group"
+	defaultGroupType = "aws_default_security_group"
+	// untaggedOwnerType has neither tags nor a description.
+	untaggedOwnerType = "aws_iam_group"
+)
 
 func findOwnerReference(resourceType string) ownerReference {
 	if ownerType, isPolicy := strings.CutSuffix(resourceType, "_policy"); isPolicy {
@@ -51,8 +57,9 @@ func readAssertions(values any) (tags []attributes) {
 	return append(tags, attributes{"description": findValue(values, "description")})
 }
 
-// listPlannedOwnerTags returns the result of readAssertions for the old and new values of the owner. It is nil if the plan does not show the owner.
-func (m *resourceMapper) listPlannedOwnerTags() (tags []attributes) {
+// listPlannedOwnerTags returns the result of readAssertions for the old and new values of each resource that describes the owner.
+// isComplete is set if one of them is the owner itself, and so has all its tags.
+func (m *resourceMapper) listPlannedOwnerTags() (tags []attributes, isComplete bool) {
 	reference := findOwnerReference(m.resource.Type)
 	for _, owner := range m.plan.getResourceValues() {
 		if !slices.ContainsFunc(reference.listOwnerNames(owner.Type, owner.Values), m.isOwnerName) {
@@ -60,9 +67,12 @@ func (m *resourceMapper) listPlannedOwnerTags() (tags []attributes) {
 		}
 		if other := m.plan.resources[owner.Address]; other == nil || m.mayShareAccount(other) {
 			tags = append(tags, readAssertions(owner.Values)...)
+			arn, _ := owner.Values["arn"].(string) // A data source can describe a role of the same name in another account.
+			isInAccount := arn == "" || strings.Contains(arn, ":"+m.findBoundAccount()+":") || reference.ownerType == groupType
+			isComplete = isComplete || isInAccount && (owner.Type == reference.ownerType || owner.Type == defaultGroupType)
 		}
 	}
-	return tags
+	return tags, isComplete
 }
 
 // hasPostponedOwner reports whether a data source that the plan has not read yet can describe the owner.
@@ -94,7 +104,7 @@ func (m *resourceMapper) checkOwner() {
 	if m.findOwnerDomain() == "" {
 		return
 	}
-	tags := m.listPlannedOwnerTags()
+	tags, isComplete := m.listPlannedOwnerTags()
 	m.hasPlannedOwner = tags != nil
 	if m.resource.Type == "aws_security_group_rule" && m.after["tags_all"] == nil && len(m.providers) == 1 {
 		constantTags, _ := m.plan.findConstantTags(m.providers[0]).(attributes)
@@ -104,8 +114,24 @@ func (m *resourceMapper) checkOwner() {
 		tags = append(tags, readAssertions(m.resource.write.owner)...)
 	} else if m.hasPostponedOwner() {
 		m.addPlanTimeGap("a postponed data source can show a restriction of its security group or principal: use 'declog apply'")
+	} else if !isComplete && !m.plan.isProxied && findOwnerReference(m.resource.Type).ownerType != untaggedOwnerType {
+		m.addGap("the plan does not show whether its security group or principal asserts a restriction: add a data source for it, or use 'declog apply'")
 	}
 	m.checkOwnerTags(tags)
+}
+
+// checkAdoption returns an error if the creation of a default group rewrites one whose tags nothing has read. That of a VPC from the same plan has none.
+func (m *resourceMapper) checkAdoption() error {
+	vpcID := m.after["vpc_id"]
+	if m.resource.Type != defaultGroupType || !slices.Contains(m.resource.Change.Actions, "create") || slices.Contains(m.unknownPaths, "vpc_id") {
+		return nil
+	}
+	if isKnownText(vpcID) && slices.ContainsFunc(m.plan.document.ResourceChanges, func(vpc resourceChange) bool {
+		return vpc.Type == "aws_vpc" && vpc.isApplied && slices.Contains(vpc.Change.Actions, "create") && findValue(vpc.Change.After, "id") == vpcID
+	}) {
+		return nil
+	}
+	return errors.New("its creation rewrites an existing security group, whose tags can assert a change freeze and are not in the plan; import that group")
 }
 
 // checkCurrentOwner takes the owner's values in the cloud. It returns an error if they assert a restriction, or may assert one and operators have not seen that.
@@ -127,7 +153,7 @@ func (w *Write) readOwner() (err error) {
 	}
 	id, _ := values[reference.attribute].(string)
 	mapping, _ := findResourceType(&resourceChange{resourceIdentity: resourceIdentity{ProviderName: w.Provider, Type: w.Type}})
-	if mapping.readEffects == nil || id == "" || reference.ownerType == "aws_iam_group" {
+	if mapping.readEffects == nil || id == "" || reference.ownerType == untaggedOwnerType {
 		return nil
 	}
 	state := attributes{"id": id}

@@ -85,3 +85,50 @@ func TestWriteIsCheckedAgainstItsOwnerInTheCloud(t *testing.T) {
 		}
 	}
 }
+
+// V5-80.
+func TestGateCommitsARuleOrGrantOnlyIfThePlanShowsItsOwner(t *testing.T) {
+	rule := formatResource(ruleType+".a", "create", "", formatIngress("10.1.0.0/24", 8443, 8443))
+	grant := formatResource("aws_iam_role_policy.a", "create", "", formatPrincipalPolicy("role", "ci"))
+	for _, test := range []struct{ resource, ownerType, values, expected string }{
+		{rule, "aws_security_group", `"id":"sg-1"`, "committed"},
+		{rule, "aws_security_group", `"id":"sg-2"`, "escalated"},
+		{rule, "aws_security_groups", `"ids":["sg-1"]`, "escalated"},
+		{grant, "aws_iam_role", `"name":"ci","arn":"arn:aws:iam::` + otherAccount + `:role/ci"`, "committed"},
+		{grant, "aws_iam_role", `"name":"ci","arn":"arn:aws:iam::` + ownAccount + `:role/ci"`, "escalated"},
+		{grant, "aws_iam_user", `"name":"ci"`, "escalated"},
+	} {
+		checkOutcome(t, addMembers(formatResources(test.resource), outsideOwners+
+			fmt.Sprintf(`,"prior_state":{"values":{"root_module":{"resources":[{"address":"data.%s.a","mode":"data","type":%[1]q,"values":{%s}}]}}}`, test.ownerType, test.values)), test.expected)
+		plan := readSavedPlan(t, addMembers(formatResources(test.resource), outsideOwners), "")
+		if changes := require.Value(terraform.CreateApplication(t.TempDir(), plan)).Workspace.Changes; hasEscalation(changes) {
+			t.Errorf("an application, which reads the owner, has the changes %q", summarizeChanges(changes))
+		}
+	}
+}
+
+const defaultGroupType = "aws_default_security_group"
+
+// beginAdoption creates the VPC vpc-new, and begins the deferred creation of the default group of vpcID.
+func beginAdoption(t *testing.T, vpcID string) (*terraform.Step, error) {
+	application := createApplication(t, `resource "aws_default_security_group" "a" { vpc_id = local.id }`,
+		formatResource("aws_vpc.a", "create", "", `"region":"r"`, `"after_unknown":{"id":true}`),
+		formatResource(defaultGroupType+".a", "create", "", `"region":"r"`, `"after_unknown":{"id":true,"vpc_id":true}`))
+	require.Value(application.BeginWrite(newWrite("aws_vpc", "", `"region":"r"`))).Finish(object{"id": "vpc-new"}, true)
+	write := newWrite(defaultGroupType, "", `"region":"r","vpc_id":"`+vpcID+`"`)
+	write.Planned["id"] = terraform.GetUnknownValue()
+	return application.BeginWrite(write)
+}
+
+// V5-180.
+func TestExistingDefaultGroupMustBeImported(t *testing.T) {
+	checkError(t, parsePlan(formatResources(formatResource(defaultGroupType+".a", "create", "", `"vpc_id":"vpc-1"`))), "import that group")
+	_, err := beginAdoption(t, "vpc-1")
+	require.ErrorContains(t, err, "import that group")
+	require.Value(beginAdoption(t, "vpc-new"))
+	const frozen = `"id":"sg-1","tags":{"change-freeze":"true"}`
+	imported := mapLastChange(formatResources(formatResource(defaultGroupType+".a", "update", frozen, `"id":"sg-1"`, `"importing":{"id":"sg-1"}`)))
+	if restrictions := getDescription(imported, "restrictions"); restrictions != `["change freeze"]` {
+		t.Errorf("the imported group has the restrictions %s, expected its change freeze", restrictions)
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"math"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/pilgrim-cloud/declog/internal/secrets"
 )
 
 const unknownText = "(unknown)"
@@ -14,6 +16,11 @@ var hiddenText = compileLazily(`^\((unknown|digest [0-9a-f]{24})\)$`)
 
 // credentialURL matches a URL with user information or a query, either of which can be an unmarked credential.
 var credentialURL = compileLazily(`://([^/]*@|.*\?)`)
+
+// isCredentialID reports whether the secret scan would refuse an object's ID, as that of an access key. No configuration can avoid it.
+func isCredentialID(name, value string) bool {
+	return name == "id" && secrets.ScanContent([]byte(value)) != nil
+}
 
 // listedPolicyMembers are the members of an IAM policy, of its statements and of their principals. Id and Sid are free text.
 var listedPolicyMembers = newNameSet(`Version Statement Effect Action NotAction Resource NotResource Principal NotPrincipal AWS CanonicalUser Federated Service`)
@@ -31,7 +38,7 @@ func (p projection) projectNewValues(values attributes) attributes {
 	for name, value := range values {
 		isComputed := !IsAWSProvider(p.resource.ProviderName) && isKnownText(value) && !p.plan.isConfigured(p.resource.Address, name)
 		isCopy := (name == "id" || name == "arn" || isComputed) && p.hasSensitiveOldValue
-		if isCopy || p.resource.findSensitivePath(attributes{name: value}, p.resource.Change.AfterSensitive) != "" {
+		if isCopy || p.findSensitiveNewPath(attributes{name: value}) != "" {
 			projected[name] = p.digestValue(name, value)
 		}
 	}
@@ -65,7 +72,7 @@ func (p projection) projectListedValue(name string, value any) any {
 	case string:
 		var document attributes
 		if !policyAttributes[name] {
-			if credentialURL().MatchString(value) {
+			if credentialURL().MatchString(value) || isCredentialID(name, value) {
 				break
 			}
 			return value

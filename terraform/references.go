@@ -55,6 +55,8 @@ type resourceReferences struct {
 	// isObject is set if the resource has an ARN of its own, so that it is more than the configuration of another object.
 	isObject bool
 	isExempt bool
+	// hasPriorObject is set unless the resource is only created.
+	hasPriorObject bool
 	// unknownPath is empty unless the configuration sets a value that is never compared, because the plan lacks it and no proxy sees it.
 	unknownPath string
 }
@@ -63,6 +65,7 @@ func listReferences(mappers ...*resourceMapper) (references []resourceReferences
 	for _, m := range mappers {
 		r := resourceReferences{resource: m.resource.resourceIdentity, names: m.listAffectedNames(false), attributesByValue: map[string]string{}}
 		r.isObject = m.before["arn"] != nil || m.after["arn"] != nil
+		r.hasPriorObject = m.before != nil
 		if r.isExempt = m.state == stateExempt; r.isExempt {
 			r.actions = []string{ActionUnmapped}
 		}
@@ -129,6 +132,9 @@ func (r *resourceReferences) findRestrictedReference(record *pb.RestrictionRecor
 	}
 	if (governance.State{Restrictions: []*pb.RestrictionRecord{record}}).FindRestrictionFunc(r.names, hasAction) != nil {
 		return "covers it"
+	}
+	if r.hasPriorObject && governance.SelectsSomeAddresses(pattern) && (len(actions) == 0 || slices.ContainsFunc(actions, hasAction) || hasAction(ActionUnmapped)) {
+		return "can have covered it before a move that no plan shows; replace that restriction by one of ARNs or names"
 	}
 	// Otherwise a legal hold would block, for years, every object that only uses its bucket or key.
 	if len(actions) > 0 && !slices.ContainsFunc(actions, hasAction) && (r.isObject || !hasAction(ActionUnmapped)) {

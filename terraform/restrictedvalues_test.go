@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/terraform"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -29,8 +28,11 @@ func TestRestrictionOfAReplicaCoversItsDestruction(t *testing.T) {
 	} {
 		store := fmt.Sprintf(`"arn":"`+test.arn+`"`, "r")
 		replicated, address := store+","+test.block, test.resourceType+".a"
-		checkOutcome(t, formatResources(formatResource(address, "delete", store+`,"server_side_encryption":[{"enabled":true}]`, "")), "committed")
-		checkOutcome(t, formatResources(formatResource(address, "delete", replicated, "")), "escalated")
+		for values, isExpected := range map[string]bool{store + `,"server_side_encryption":[{"enabled":true}]`: false, replicated: true} {
+			if gaps := mapLastChange(formatResources(formatResource(address, "delete", values, ""))).Gaps; strings.Contains(fmt.Sprint(gaps), "the data of block") != isExpected {
+				t.Errorf("the deletion of %s has the gaps %q", values, gaps)
+			}
+		}
 		for resource, destroysReplica := range map[string]bool{
 			formatResource(address, "delete", replicated, ""): true, formatResource(address, "update", replicated, store): true,
 			formatResource(address, "update", replicated, replicated+`,"tags":{"a":"b"}`): false,
@@ -54,12 +56,11 @@ func TestRestrictionOfAMemberClusterCoversTheDeletionOfItsGroup(t *testing.T) {
 
 // The plan is the one after `terraform state mv module.payments.aws_s3_bucket.a aws_s3_bucket.a`.
 func TestRestrictionOfAnAddressPrefixCoversAnObjectThatLeftIt(t *testing.T) {
-	plan := parsePlan(formatResources(formatResource("aws_s3_bucket.a", "delete", `"arn":"arn:aws:s3:::a"`, "")))
-	var violation error
-	if require.Value(terraform.CreateWorkspace(t.TempDir(), plan)).CheckRestrictions(newRestrictedState("terraform/module.payments*")) == nil {
-		violation = errors.New("the deletion of the moved object passes")
-	}
-	knownbug.ExpectFailure(t, "L8", violation, "moved object passes")
+	deletion := formatResources(formatResource("aws_s3_bucket.a", "delete", `"arn":"arn:aws:s3:::a"`, ""))
+	checkRestricted(t, parsePlan(deletion), "terraform/module.payments*", "", true)
+	checkRestricted(t, parsePlan(deletion), "terraform/module.payments*", "data.delete", true)
+	checkRestricted(t, parsePlan(deletion), "terraform/module.payments*", "access.grant", false)
+	checkRestricted(t, parsePlan(formatResources(formatResource("aws_s3_bucket.a", "create", "", `"bucket":"a"`))), "terraform/module.payments*", "", false)
 }
 
 // V5-78.
@@ -170,9 +171,15 @@ func TestCreationThatAdoptsAnObjectIsCoveredByTheRestrictionOfEachOne(t *testing
 		"route_table": prefix + "route-table/rtb-1", "network_acl": prefix + "network-acl/acl-1",
 	} {
 		for typePrefix, isCovered := range map[string]bool{"aws_default_": true, "aws_": false} {
-			application := createApplication(t, "", formatResource(typePrefix+resourceType+".a", "create", "", `"region":"r"`, `"after_unknown":{"id":true,"arn":true}`))
-			err := application.Workspace.CheckRestrictions(newRestrictedState(name))
-			if change := application.Workspace.Changes[0]; (err != nil) != isCovered || isRestricted(change, name) != isCovered || isRestricted(change, "bucket/a") {
+			resource := formatResource(typePrefix+resourceType+".a", "create", "", `"region":"r"`, `"after_unknown":{"id":true,"arn":true}`)
+			var workspace *terraform.Workspace
+			if typePrefix+resourceType == defaultGroupType {
+				workspace = require.Value(beginAdoption(t, "vpc-new")).Workspace
+			} else {
+				workspace = createApplication(t, "", resource).Workspace
+			}
+			err := workspace.CheckRestrictions(newRestrictedState(name))
+			if change := workspace.Changes[0]; (err != nil) != isCovered || isRestricted(change, name) != isCovered || isRestricted(change, "bucket/a") {
 				t.Errorf("%s%s affects %s with error %v under %s, expected covered = %t", typePrefix, resourceType, getDescription(change, "affects"), err, name, isCovered)
 			}
 		}

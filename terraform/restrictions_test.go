@@ -1,6 +1,7 @@
 package terraform_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -15,7 +16,7 @@ func formatTaggedRule(values string, marks ...string) string {
 }
 
 func formatTaggedDeletion(values string) string {
-	return formatResources(formatResource("aws_sqs_queue.a", "delete", `"arn":"arn:aws:sqs:r:1:a",`+values, ""))
+	return formatResources(formatResource("aws_ecr_repository.a", "delete", `"arn":"arn:aws:ecr:r:1:repository/a",`+values, ""))
 }
 
 func addSensitiveVariable(plan, value string) string {
@@ -144,9 +145,12 @@ func TestGroupWithUnchangedTagsEscalatesIfADefaultTagCanBeUnknown(t *testing.T) 
 }
 
 func TestDeletionOfASourceAndItsCopyEscalatesWithASensitiveReference(t *testing.T) {
-	checkOutcome(t, addMembers(formatResources(formatResource("aws_ebs_volume.a", "delete", `"arn":"arn:aws:ec2:r:1:volume/a","id":"vol-1"`, ""),
+	snapshot := mapLastChange(addMembers(formatResources(formatResource("aws_ebs_volume.a", "delete", `"arn":"arn:aws:ec2:r:1:volume/a","id":"vol-1"`, ""),
 		formatResource("aws_ebs_snapshot.a", "delete", `"arn":"arn:aws:ec2:r:1:snapshot/a","volume_id":"vol-1"`, "", `"before_sensitive":{"volume_id":true}`)),
-		`"output_changes":{"declog_public":{"after":["aws_ebs_volume.a","aws_ebs_snapshot.a"]}}`), "escalated")
+		`"output_changes":{"declog_public":{"after":["aws_ebs_volume.a","aws_ebs_snapshot.a"]}}`))
+	if !strings.Contains(fmt.Sprint(snapshot.Gaps), "one may be the backup of the other") {
+		t.Errorf("the snapshot has the gaps %q, expected one for the deletion of its volume", snapshot.Gaps)
+	}
 }
 
 func TestRestrictionOfAGroupOrRoleAppliesToItsRulesAndPolicies(t *testing.T) {

@@ -3,6 +3,7 @@ package terraform
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 )
@@ -36,7 +37,7 @@ func (p projection) hideStateValues(projected, values attributes) {
 	for name := range projected {
 		_, isBoolean := values[name].(bool)
 		isKeptRule := !p.isOld && slices.Contains(directions, name) // A group repeats the rules of other resources.
-		isKeptSecret := !p.isOld && p.hasSensitiveOldValue && !p.plan.isConfigured(p.resource.Address, name)
+		isKeptSecret := !p.isOld && p.hasSensitiveOldValue && (!p.plan.isConfigured(p.resource.Address, name) || p.plan.mayIgnoreChange(p.resource.Address, name))
 		if !isBoolean && (!p.resource.isIdentifying(name) || isKeptRule || isKeptSecret) && (p.isOld || !p.isFromConfiguration(name)) {
 			projected[name] = p.digestValue(name, values[name])
 		}
@@ -58,7 +59,7 @@ func (m *resourceMapper) findOldValueOrigin() string {
 			(hasUnknown(m.after[name]) || !isSubset(m.before[name], m.after[name])) &&
 			(!m.isUpdate || m.after[name] != unknownValue || m.plan.mayConfigure(r, name))
 	}
-	if !m.mayBeImported() && !slices.ContainsFunc(slices.Collect(maps.Keys(m.before)), isReplaced) {
+	if !m.hasUnexplainedIdentifier() && !slices.ContainsFunc(slices.Collect(maps.Keys(m.before)), isReplaced) {
 		return ""
 	}
 	return m.findAnyCopy()
@@ -75,13 +76,63 @@ func (m *resourceMapper) containsChangedValue(identifier string) bool {
 	})
 }
 
-// mayBeImported reports whether the plan imports the object, or whether it has a name that neither its block nor the AWS provider has chosen.
-// The provider records the prefix of each name that it generates.
-func (m *resourceMapper) mayBeImported() bool {
+// hasUnexplainedIdentifier reports whether the change keeps an identifier or a part of a rule that its block does not provably give it.
+// Such a value can come from an import, or from any earlier configuration.
+func (m *resourceMapper) hasUnexplainedIdentifier() bool {
 	r := m.resource
-	return r.Change.Importing != nil || IsAWSProvider(r.ProviderName) && slices.ContainsFunc([]string{"bucket", "identifier", "name"}, func(name string) bool {
-		return isKnownText(m.before[name]) && isEmpty(m.before[name+"_prefix"]) && !m.plan.isConfigured(r.Address, name)
+	var explained []string
+	var remaining []any
+	for name, value := range m.before {
+		_, isBoolean := value.(bool)
+		switch text, _ := value.(string); {
+		case !r.isIdentifying(name) || !r.isListed(m.before, name) || isEmpty(value) || isBoolean || locationAttributes[name] && !m.plan.mayIgnoreChange(r.Address, name):
+		case m.isSetByBlock(name) || m.hasGeneratedName(name):
+			explained = append(explained, text)
+		case (name == "id" || name == "arn") && IsAWSProvider(r.ProviderName):
+			remaining = append(remaining, value)
+		default:
+			return true
+		}
+	}
+	return r.Change.Importing != nil || slices.ContainsFunc(remaining, func(identifier any) bool {
+		return !slices.ContainsFunc(explained, func(name string) bool {
+			text := "/" + fmt.Sprint(identifier)
+			return name != "" && (strings.HasSuffix(text, "/"+name) || strings.HasSuffix(text, ":"+name))
+		})
 	})
+}
+
+// isSetByBlock reports whether the old value of the attribute name is the one that the resource's block sets now.
+func (m *resourceMapper) isSetByBlock(name string) bool {
+	address := m.resource.Address
+	if configured := m.plan.findConfiguration(address); configured != nil && isConstantExpression(configured.Expressions[name]) {
+		return matchesValue(findValue(configured.Expressions[name], "constant_value"), m.before[name], acceptAny)
+	}
+	return m.plan.isConfigured(address, name) && !m.plan.mayIgnoreChange(address, name) && reflect.DeepEqual(m.before[name], m.after[name])
+}
+
+// generatedSuffix matches what the AWS provider appends to the prefix of a name.
+var generatedSuffix = compileLazily(`^[0-9]{18}[0-9a-f]{8}$`)
+
+// hasGeneratedName reports whether the AWS provider has built the attribute name from its default prefix or from that of the resource's block.
+func (m *resourceMapper) hasGeneratedName(name string) bool {
+	text, _ := m.before[name].(string)
+	prefix, _ := m.before[name+"_prefix"].(string)
+	suffix, hasPrefix := strings.CutPrefix(text, prefix)
+	return IsAWSProvider(m.resource.ProviderName) && hasPrefix && generatedSuffix().MatchString(suffix) && (prefix == "terraform-" || m.isSetByBlock(name+"_prefix"))
+}
+
+// checkIgnoredChanges returns ErrSensitiveValue if a rule or grant would log, as a new value, one that ignore_changes keeps from an earlier configuration.
+func (m *resourceMapper) checkIgnoredChanges() error {
+	if m.before == nil || m.after == nil || m.mapping.readEffects == nil || !m.plan.hasDeclarations() { // checkDerivedValues covers the JSON alone.
+		return nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.after)) {
+		if m.resource.isListed(m.after, name) && !isEmpty(m.after[name]) && m.plan.mayIgnoreChange(m.resource.Address, name) {
+			return m.checkOldValue("attribute "+name, m.findAnyCopy())
+		}
+	}
+	return nil
 }
 
 // findAnyCopy returns one of the plan's unmarked copies, or "" if it has none or publicOutput lists the resource.

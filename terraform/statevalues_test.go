@@ -98,10 +98,38 @@ func TestIdentifierOfUnknownOriginIsNotLoggedBesideAnUndeclaredRemoteOutput(t *t
 	if text := formatLoggedText(readSavedPlan(t, formatPlan(replacement, "", ""), "")); !strings.Contains(text, "log-group:SECRET") {
 		t.Errorf("the replacement logs %s, expected the old ARN, whose name its block keeps", text)
 	}
-	generated := store + `,"name_prefix":"SEC"`
-	update := formatResource(groupType+".a", "update", generated, generated+`,"retention_in_days":30`)
-	if text := formatLoggedText(readSavedPlan(t, formatPlan(update, unnamedBlock, ""), "")); !strings.Contains(text, "SECRET") {
-		t.Errorf("the update logs %s, expected the name that the provider has generated", text)
+}
+
+// V5-181, V5-204: an update logs an identifier only if its block gives the object that identifier now.
+func TestKeptIdentifierIsLoggedOnlyIfItsBlockSetsIt(t *testing.T) {
+	const generated, groupType = "20270110010203000400000001", "aws_cloudwatch_log_group"
+	formatGroup := func(name, prefix string) string {
+		return fmt.Sprintf(`"name":%q,"id":%[1]q,"arn":"arn:aws:logs:r:1:log-group:%[1]s","name_prefix":%q`, name, prefix)
+	}
+	for _, test := range []struct {
+		resourceType, values, arguments string
+		isLogged                        bool
+	}{
+		{groupType, formatGroup("kept", ""), "name = var.name", true},
+		{groupType, formatGroup("kept", ""), "name = var.name\nlifecycle { ignore_changes = [tags.a] }", true},
+		{groupType, formatGroup("kept", ""), "name = var.name\nlifecycle { ignore_changes = [name] }", false},
+		{groupType, formatGroup("kept", ""), "name = var.name\nlifecycle { ignore_changes = [\"name\"] }", false},
+		{groupType, formatGroup("kept", ""), "name = var.name\nlifecycle { ignore_changes = all }", false},
+		{groupType, formatGroup("kept"+generated, "kept"), "name_prefix = var.name", true},
+		{groupType, formatGroup("kept"+generated, "kept"), "", false},
+		{groupType, strings.ReplaceAll(formatGroup("terraform-"+generated, "terraform-"), ":r:", ":kept:"), "", true},
+		{"aws_instance", `"id":"kept"`, "", false},
+		{"aws_kms_alias", `"id":"kept","name":"a"`, "name = var.name", false},
+		{ruleType, strings.Replace(formatIngress("10.0.0.0/8", 22, 22), "sg-1", "sg-kept", 1), "lifecycle { ignore_changes = [security_group_id] }", false},
+		{"aws_iam_role_policy", strings.Replace(formatNamedPolicy(formatExpiringGrant()), `"ci"`, `"kept"`, 1), "lifecycle { ignore_changes = [role] }", false},
+	} {
+		for public, isLogged := range map[string]bool{"": test.isLogged, test.resourceType + ".a": true} {
+			text := formatCopyPlan(test.resourceType, "update", test.values, test.values+`,"description":"a"`, formatRemoteState(public))
+			logged := formatLoggedText(readSavedPlan(t, text, fmt.Sprintf("resource %q \"a\" {\n%s\n}", test.resourceType, test.arguments)))
+			if strings.Contains(logged, "kept") != isLogged {
+				t.Errorf("%+v with %q declared public logs %s", test, public, logged)
+			}
+		}
 	}
 }
 

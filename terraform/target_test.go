@@ -143,7 +143,7 @@ func TestDeletionEscalatesUnlessItsARNIsInTheTarget(t *testing.T) {
 		{region, "us-east-1:" + ownAccount, true},
 		{"", "eu-west-1:" + ownAccount, true},
 	} {
-		text := addMembers(formatPlan("aws_cloudwatch_log_group", `"actions":["delete"],"before":{"arn":"arn:aws:logs:`+test.location+`:log-group:audit"}`),
+		text := addMembers(formatPlan("aws_ecr_repository", `"actions":["delete"],"before":{"arn":"arn:aws:ecr:`+test.location+`:repository/audit"}`),
 			`"configuration":{"provider_config":{`+formatProvider("aws", test.expressions)+`}}`)
 		if changes := listSavedChanges(t, createSavedPlan(t, text, "")); hasEscalation(changes) != test.isEscalated {
 			t.Errorf("%+v gives the changes %q", test, summarizeChanges(changes))

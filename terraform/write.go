@@ -77,7 +77,8 @@ func (w *Write) checkCurrentObject() error {
 	identity := resourceIdentity{ProviderName: w.Provider, Type: w.Type}
 	for _, name := range slices.Sorted(maps.Keys(current)) {
 		isMetadata := slices.Contains(metadataAttributes, name)
-		if !isMetadata && !identity.isListed(current, name) || name == "status" { // A status changes by itself.
+		isDeletedSize := name == "size_in_bytes" && w.Planned == nil
+		if !isMetadata && !isDeletedSize && !identity.isListed(current, name) || name == "status" { // A status changes by itself.
 			continue
 		}
 		// A group repeats its rule resources and a role its policy resources, which the same plan may have changed or deleted.

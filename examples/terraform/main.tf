@@ -14,8 +14,21 @@ variable "database_clients" {
   default     = "10.20.0.0/16"
 }
 
+# The gate reads the tags of a rule's group and of a policy's role from the plan. Data sources would do as well.
+resource "aws_security_group" "database" {
+  name = "database"
+}
+
+resource "aws_iam_role" "analyst" {
+  name = "analyst"
+  assume_role_policy = jsonencode({
+    Version   = "2012-10-17"
+    Statement = [{ Effect = "Allow", Action = "sts:AssumeRole", Principal = { Service = "athena.amazonaws.com" } }]
+  })
+}
+
 resource "aws_vpc_security_group_ingress_rule" "reporting" {
-  security_group_id = "sg-0123456789abcdef0"
+  security_group_id = aws_security_group.database.id
   ip_protocol       = "tcp"
   cidr_ipv4         = var.database_clients
   from_port         = 5432
@@ -24,7 +37,7 @@ resource "aws_vpc_security_group_ingress_rule" "reporting" {
 
 resource "aws_iam_role_policy" "read_reports" {
   name_prefix = "read-reports-"
-  role        = "analyst"
+  role        = aws_iam_role.analyst.name
   policy = jsonencode({
     Version = "2012-10-17"
     Statement = [{
@@ -36,8 +49,8 @@ resource "aws_iam_role_policy" "read_reports" {
   })
 }
 
-# The state holds this log group, so the plan deletes it. Without the block, the gate would need the saved plan.
-resource "aws_cloudwatch_log_group" "legacy" {
+# The state holds this repository, so the plan deletes it. Without the block, the gate would need the saved plan.
+resource "aws_ecr_repository" "legacy" {
   count = 0
   name  = "legacy"
 }

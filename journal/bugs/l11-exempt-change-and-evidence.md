@@ -11,3 +11,7 @@ Known since release 0.4; a model that tested the Terraform connector reproduced 
 **Test.** `TestNoChangeOfAnExistingObjectIsExempt` and `TestChangeThatCanOutdateEvidenceIsNeverExempt`.
 
 **Cost.** That of L14.
+
+**A second model checked the remainder.** It is not unavoidable: without exemptions of cloud objects, which is the default, the creation escalates and its claim outdates the evidence. No design that keeps those exemptions was found.
+The gate cannot look for the attestation, which need not be in the log yet. If the claim of exemptions wrote names, a client could outdate the evidence of others with a plan that nobody has seen.
+No shipped source attests the absence of a cloud object favorably, so it takes an own attestor whose dependency no policy requires. The exemptions were kept, and the expected failure is `TestExemptCreationHasAChangeThatOutdatesEvidence`.

@@ -15,3 +15,6 @@ This does not cover a secret whose source has left the plan. That plan equals on
 **Test.** `TestOldIdentifierIsNotLoggedBesideAnUndeclaredRemoteOutput` and `TestOldInstanceKeyIsNotLoggedBesideAnUndeclaredRemoteOutput`.
 
 **Cost.** Beside such a copy, deletions of data and of `for_each` instances need `declog_public`, and removals of rules escalate.
+
+**A second model checked the remainder.** The plans are equal, so only a rule for all plans avoids it: no old identifier without a declaration in `declog_public`. Each deletion would then need one, or affect a wildcard that every restriction of its service covers and that hides from operators what they approve.
+An approval does not lift that refusal, so it was not made. The expected failure is `TestOldNameIsNotLoggedAfterItsSecretSourceHasLeftThePlan`.

@@ -11,3 +11,7 @@ Known since release 0.4; a model that tested the Terraform connector reproduced 
 **Test.** `TestEnvironmentThatHidesTagsIsRefused`.
 
 **Cost.** Pipelines must move such keys into `ignore_tags`.
+
+**A second model checked that argument.** The plans are equal, but a refusal needs no difference between them. Under `gate`, each deletion that can destroy data now escalates, and says that the plan can lack a protecting tag. Only a store that must be empty commits. The test is `TestDeletionCommitsOnlyIfItDestroysNoUnseenData`.
+
+A freeze that the variable hid from a group or principal in the plan is still missed. The same refusal would avoid that, but `gate` would then commit no rule of an existing group and no grant, so it was not made. `apply` is not affected. The expected failure is `TestGateDoesNotPassARuleOfAGroupWithAHiddenFreeze`.

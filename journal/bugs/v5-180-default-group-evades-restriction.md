@@ -13,3 +13,5 @@ The tags of the adopted object are still not read. The creation always escalates
 **Test.** `TestCreationThatAdoptsAnObjectIsCoveredByTheRestrictionOfEachOne`.
 
 **Cost.** The restriction of any group blocks the adoption of a default group. After an import, the change names the one group.
+
+**The tags are covered now.** The creation of a default group is an error that asks for its import, after which the plan has its tags and the change names its freeze. The group of a VPC that the same `apply` has created has no tags, and still escalates as before. A note in the escalation was not chosen, because it would say the same for every group. The test is `TestExistingDefaultGroupMustBeImported`.

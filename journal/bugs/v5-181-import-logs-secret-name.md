@@ -13,3 +13,5 @@ A later update still logs an imported ID that is none of these names, or the nam
 **Test.** `TestIdentifierOfUnknownOriginIsNotLoggedBesideAnUndeclaredRemoteOutput`.
 
 **Cost.** Beside such a copy, these changes affect a wildcard until `declog_public` lists the resource.
+
+**That remainder is fixed** with [V5-204](v5-204-kept-name-logs-secret.md), which replaced the list of suspicious names by a rule for explained ones.

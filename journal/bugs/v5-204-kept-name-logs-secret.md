@@ -6,6 +6,9 @@
 
 **Cause.** `terraform/statevalues.go` takes a kept identifier for a public one in these cases.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** The code listed the ways in which a name can be of unknown origin, and each tester found another. It now lists the known ones. While the plan has an unmarked copy, all identifiers are digests unless the block sets each of them now, outside `ignore_changes`.
+An AWS ID or ARN must end with such a value, or with a name that the provider has generated from its default prefix or the block's. A rule or policy logs its kept values as new ones, so `ignore_changes` on a listed attribute is an error there.
 
-**Test.** `terraform/kept-name-logs-secret` in `internal/knownbug/scripts`, as an expected failure.
+**Tests.** `TestKeptIdentifierIsLoggedOnlyIfItsBlockSetsIt`, and `TestOpenTofuPlansThatDifferOnlyInASecretLogTheSameChanges` with 66 generated resources. An earlier test required the leak: it expected a name whose prefix was only in the state.
+
+**Cost.** Beside such a copy, a change of an object with a random ID, such as an instance or a security group, escalates with digests until `declog_public` lists the resource or the outputs.

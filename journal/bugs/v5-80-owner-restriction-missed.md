@@ -15,3 +15,6 @@ The first fix trusted that read too far, as a model that tested it found: the pr
 **Test.** `TestRestrictionOfAnOwnerIsFoundInAnyResource`, `TestWriteIsCheckedAgainstItsOwnerInTheCloud`, and `owners.txtar` with the real provider.
 
 **Cost.** One or two more reads for each rule or grant, which the credentials must permit. `gate` still cannot see an owner outside the plan.
+
+**That remainder is fixed by an escalation.** Under `gate`, a rule or grant commits only if the plan has its group, role or user itself, as a resource or a data source in the same account. One tag or a list of IDs is not enough. An IAM group has no tags, and needs nothing.
+The test is `TestGateCommitsARuleOrGrantOnlyIfThePlanShowsItsOwner`. Plans that name an owner only by a constant now escalate until they have a data source.

@@ -1,0 +1,113 @@
+//go:build integration
+
+package terraform_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+)
+
+// These are the parts of a generated configuration. SECRET stands for the value that differs between the two plans.
+var (
+	secretOrigins         = []string{"var.secret", "data.terraform_remote_state.core.outputs.secret", "local.settings.secret", `sensitive(file("secret.txt"))`}
+	secretTransformations = []string{"%s", "upper(%s)", "md5(%s)", "substr(%s, 1, 9)", "strrev(%s)", `"a-${%s}"`, `try(%s, "a")`, `lookup({ a = %s }, "a")`, `join("", [for part in [%s] : part])`}
+	// secretSinks have the type of a resource, its arguments, and its attributes in the state if it exists.
+	secretSinks = []struct{ resourceType, arguments, state string }{
+		{"aws_sns_topic", "name = VALUE", ""},
+		{"aws_sns_topic", "name = \"a\"\ntags = { a = VALUE }", ""},
+		{"aws_iam_role_policy", "role = \"a\"\n" + `policy = jsonencode({ Statement = [{ Effect = "Allow", Action = "s3:GetObject", Resource = "arn:aws:s3:::${VALUE}/*" }] })`, ""},
+		{"aws_security_group", "name = \"a\"\ndescription = VALUE", ""},
+		{"aws_ssm_parameter", "name = \"a\"\ntype = \"SecureString\"\nvalue = VALUE", ""},
+		{"aws_cloudwatch_log_group", "name = VALUE", logGroupState},
+		{"aws_cloudwatch_log_group", "count = 0\nname = VALUE", logGroupState},
+		{"aws_cloudwatch_log_group", `name = "a"`, logGroupState},
+		{"aws_cloudwatch_log_group", "retention_in_days = 30", logGroupState + `,"name_prefix":"SECRET"`},
+		{"aws_cloudwatch_log_group", "name = \"a\"\nretention_in_days = 30\nlifecycle { ignore_changes = [name] }", logGroupState},
+		{"aws_cloudwatch_log_group", "name = VALUE\nretention_in_days = 30\nlifecycle { ignore_changes = [name] }", logGroupState},
+	}
+)
+
+const (
+	logGroupState = `"id":"SECRET","name":"SECRET","region":"eu-west-1","arn":"arn:aws:logs:eu-west-1:111122223333:log-group:SECRET"`
+	secretSources = `
+terraform {
+  required_providers {
+    aws = { source = "registry.terraform.io/hashicorp/aws" }
+  }
+}
+variable "secret" { sensitive = true }
+locals { settings = { secret = var.secret } }
+data "terraform_remote_state" "core" {
+  backend = "local"
+  config  = { path = "core.tfstate" }
+}
+`
+)
+
+// generateSecretFiles returns the files of a configuration with resourceCount resources.
+func generateSecretFiles(resourceCount int) map[string]string {
+	random, source := rand.New(rand.NewPCG(1, 2)), secretSources
+	var instances []string
+	for index := range resourceCount {
+		value, sink := secretOrigins[random.IntN(len(secretOrigins))], secretSinks[index%len(secretSinks)]
+		for range random.IntN(3) {
+			value = fmt.Sprintf(secretTransformations[random.IntN(len(secretTransformations))], value)
+		}
+		source += fmt.Sprintf("resource %q \"r%d\" {\n%s\n}\n", sink.resourceType, index, strings.ReplaceAll(sink.arguments, "VALUE", value))
+		if sink.state != "" {
+			instances = append(instances, fmt.Sprintf(`{"mode":"managed","type":%q,"name":"r%d","provider":"provider[\"registry.terraform.io/hashicorp/aws\"]","instances":[{"attributes":{%s}}]}`,
+				sink.resourceType, index, sink.state))
+		}
+	}
+	const stateHead = `{"version":4,"terraform_version":"1.5.0","serial":1,"lineage":"a",`
+	return map[string]string{
+		"main.tf": source, "secret.txt": "SECRET", "terraform.tfvars": `secret = "SECRET"`, "terraform.tfstate": stateHead + `"resources":[` + strings.Join(instances, ",") + "]}",
+		"core.tfstate": stateHead + `"outputs":{"secret":{"value":"SECRET","type":"string","sensitive":true}}}`,
+	}
+}
+
+// An error ends the mapping of a plan, so each resource of OpenTofu's plan is mapped in a plan without the other changes.
+func TestOpenTofuPlansThatDifferOnlyInASecretLogTheSameChanges(t *testing.T) {
+	t.Parallel()
+	const resourceCount = 66
+	files, referenceTime := generateSecretFiles(resourceCount), time.Now()
+	listLoggedTexts := func(secret string) (texts []string) {
+		directory := t.TempDir()
+		for name, content := range files {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(strings.ReplaceAll(content, "SECRET", secret)), 0o600))
+		}
+		_, text := createPlan(t, directory)
+		var document object
+		require.NoError(t, json.Unmarshal(text, &document))
+		for _, change := range document["resource_changes"].([]any) {
+			document["resource_changes"] = []any{change}
+			archive := createArchive(t, string(require.Value(json.Marshal(document))), map[string]string{"tfconfig/m-/main.tf": files["main.tf"], "tfconfig/m-/provider.tf": providerConfiguration})
+			plan := require.Value(archive.ReadPlan(t.Context()))
+			plan.ReferenceTime = referenceTime
+			texts = append(texts, formatLoggedText(plan))
+		}
+		return texts
+	}
+	first, second := listLoggedTexts("k7qz-m9xw-vbt8"), listLoggedTexts("r4np-s2yj-hgl6")
+	submittedCount := 0
+	for index := range resourceCount {
+		if !strings.HasPrefix(first[index], "<nil>") && !strings.HasPrefix(second[index], "<nil>") { // After an error, nothing is logged.
+			continue
+		}
+		if submittedCount++; first[index] != second[index] {
+			t.Errorf("the log depends on the secret:\n%s\n%s", first[index], second[index])
+		}
+	}
+	if submittedCount < resourceCount/4 {
+		t.Errorf("%d of %d resources can be submitted, expected at least a quarter", submittedCount, resourceCount)
+	}
+}
