@@ -208,3 +208,23 @@ func TestOnlyATerminatingNamespaceWithoutPodsNeedsNoIsolation(t *testing.T) {
 	vacated.replaceResponse(namespacePath, 200, formatObject("team", "", `"status":{"phase":"Active"}`)).assertRecord(t, "pod-isolation", resource, `["Ingress"]`)
 	vacated.assertError(t, "pod-isolation", resource, podsPath, 403, "")
 }
+
+func TestNoncurrentVersionNeedsAnyVersionOfItsCopy(t *testing.T) {
+	formatVersions := func(key, latestETag, olderETag string) string {
+		const version = `<Version><Key>%s</Key><IsLatest>%t</IsLatest><LastModified>2019-05-01T00:00:00.000Z</LastModified><ETag>"%s"</ETag><Size>5</Size></Version>`
+		return "<ListVersionsResult><IsTruncated>false</IsTruncated>" + fmt.Sprintf(version+version, key, true, latestETag, key, false, olderETag) + "</ListVersionsResult>"
+	}
+	versioned := backupAnswers.replaceResponse("/orders?versioning", 200, "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>").
+		replaceResponse("/backups?versions", 200, formatVersions("orders/a", "ab", "cd"))
+	for eTags, expected := range map[[2]string]string{{"ab", "cd"}: `"verified"`, {"ab", "ef"}: `"incomplete"`, {"cd", "cd"}: `"incomplete"`} {
+		versioned.replaceResponse("/orders?versions", 200, formatVersions("a", eTags[0], eTags[1])).assertRecord(t, kindBackup, "bucket/orders", expected)
+	}
+}
+
+func TestEveryTagThatAServerReturnsIsRead(t *testing.T) {
+	const unrelated = "<Tag><Key>team</Key><Value>Zürich</Value></Tag>"
+	for tags, expected := range map[string]string{unrelated: `"holds":[]`, unrelated + "<Tag><Key>legal-hold</Key><Value>Müller</Value></Tag>": "legal-hold=Müller"} {
+		holdAnswers.replaceResponse("/orders?tagging", 200, "<Tagging><TagSet>"+tags+"</TagSet></Tagging>").assertRecord(t, kindHoldStatus, "bucket/orders", expected)
+	}
+	holdAnswers.assertError(t, kindHoldStatus, "bucket/orders", "/orders?tagging", 200, "<Tagging><TagSet><Tag><Name>legal-hold</Name></Tag></TagSet></Tagging>")
+}

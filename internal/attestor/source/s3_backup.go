@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,6 +21,7 @@ type deletedObject struct {
 	key          string
 	digest       objectDigest
 	modifiedAtMs int64
+	isNoncurrent bool
 }
 
 func (s *s3Source) hashObject(key string, object minio.ObjectInfo) objectDigest {
@@ -38,15 +40,16 @@ func (s *s3Source) verifyBackup(ctx context.Context, query Query, location s3Loc
 		snapshotAt = query.Time
 	}
 	var deleted []deletedObject
-	exists, copyTimesMs, root := location.path == "", map[objectDigest]int64{}, path.Join(s.backup.path, location.bucket)
-	group, ctx := errgroup.WithContext(ctx)
+	var copyTimesMs map[objectDigest]int64
+	exists, root := location.path == "", path.Join(s.backup.path, location.bucket)
+	group, listingContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		versioning, err := s.client.GetBucketVersioning(ctx, location.bucket)
+		versioning, err := s.client.GetBucketVersioning(listingContext, location.bucket)
 		if err != nil {
 			return fmt.Errorf("read the versioning of bucket %q: %w", location.bucket, err)
 		}
 		includesVersions := versioning.Status != "" && !s.IgnoreNoncurrentVersions
-		return s.visitObjects(ctx, location, includesVersions, func(object minio.ObjectInfo) error {
+		return s.visitObjects(listingContext, location, includesVersions, func(object minio.ObjectInfo) error {
 			isDirectoryMarker := object.Size == 0 && strings.HasSuffix(object.Key, "/")
 			if exists = true; isDirectoryMarker || !object.LastModified.Before(snapshotAt) {
 				return nil
@@ -54,30 +57,34 @@ func (s *s3Source) verifyBackup(ctx context.Context, query Query, location s3Loc
 			if object.ETag == "" && !s.IgnoreETags {
 				return fmt.Errorf("the listing of bucket %q has no ETag for object %q; set ignore_etags to compare sizes and times", location.bucket, object.Key)
 			}
-			original := deletedObject{key: object.Key, modifiedAtMs: object.LastModified.UnixMilli()}
-			if !includesVersions || object.IsLatest || !s.IgnoreETags { // The size alone does not tell two versions apart.
+			original := deletedObject{key: object.Key, modifiedAtMs: object.LastModified.UnixMilli(), isNoncurrent: includesVersions && !object.IsLatest}
+			if !original.isNoncurrent || !s.IgnoreETags { // The size alone does not tell two versions apart.
 				original.digest = s.hashObject(object.Key, object)
 			}
 			deleted = append(deleted, original)
 			return nil
 		})
 	})
-	group.Go(func() error {
-		return s.visitObjects(ctx, s3Location{s.backup.bucket, path.Join(root, location.path)}, false, func(object minio.ObjectInfo) error {
-			if key, isCopy := strings.CutPrefix(object.Key, root+"/"); isCopy {
-				copyTimesMs[s.hashObject(key, object)] = object.LastModified.UnixMilli()
-			}
-			return nil
-		})
+	group.Go(func() (err error) {
+		copyTimesMs, err = s.listCopies(listingContext, root, location.path, false)
+		return err
 	})
 	if err := group.Wait(); err != nil {
 		return Answer{}, err
 	}
-	var missingKeys []string
-	for _, original := range deleted {
-		if copiedAtMs, hasCopy := copyTimesMs[original.digest]; !hasCopy || s.IgnoreETags && copiedAtMs < original.modifiedAtMs {
-			missingKeys = append(missingKeys, original.key)
+	missing := slices.DeleteFunc(slices.Clone(deleted), func(original deletedObject) bool {
+		copiedAtMs, hasCopy := copyTimesMs[original.digest]
+		return hasCopy && (!s.IgnoreETags || copiedAtMs >= original.modifiedAtMs)
+	})
+	// A current object needs a current copy, because a lifecycle rule can expire the other versions of the backup.
+	if !s.IgnoreETags && slices.ContainsFunc(missing, func(original deletedObject) bool { return original.isNoncurrent }) {
+		if copyTimesMs, err = s.listCopies(ctx, root, location.path, true); err != nil {
+			return Answer{}, err
 		}
+		missing = slices.DeleteFunc(missing, func(original deletedObject) bool {
+			_, hasCopy := copyTimesMs[original.digest]
+			return hasCopy && original.isNoncurrent
+		})
 	}
 	backup := record{
 		"resource": query.Change.GetResource(), "status": "verified", "snapshot_at": snapshotAt.UTC(), "created_before": createdBefore,
@@ -85,8 +92,19 @@ func (s *s3Source) verifyBackup(ctx context.Context, query Query, location s3Loc
 	}
 	if !exists {
 		backup["status"] = "resource_not_found"
-	} else if len(missingKeys) > 0 {
-		backup["status"], backup["missing_count"], backup["first_missing"] = "incomplete", len(missingKeys), missingKeys[0]
+	} else if len(missing) > 0 {
+		backup["status"], backup["missing_count"], backup["first_missing"] = "incomplete", len(missing), missing[0].key
 	}
 	return buildAnswer(backup)
+}
+
+// listCopies returns the modification time of each copy of an object at objectPath. root is the backup's path of the object's bucket.
+func (s *s3Source) listCopies(ctx context.Context, root, objectPath string, includesVersions bool) (map[objectDigest]int64, error) {
+	copyTimesMs := map[objectDigest]int64{}
+	return copyTimesMs, s.visitObjects(ctx, s3Location{s.backup.bucket, path.Join(root, objectPath)}, includesVersions, func(object minio.ObjectInfo) error {
+		if key, isCopy := strings.CutPrefix(object.Key, root+"/"); isCopy {
+			copyTimesMs[s.hashObject(key, object)] = object.LastModified.UnixMilli()
+		}
+		return nil
+	})
 }

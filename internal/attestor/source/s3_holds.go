@@ -24,11 +24,14 @@ var errHoldFound = errors.New("hold found")
 // readHolds covers all objects of the resource, whatever their age, because its record names only the resource.
 func (s *s3Source) readHolds(ctx context.Context, query Query, location s3Location) (Answer, error) {
 	var holds []string
-	tags, err := s.client.GetBucketTagging(ctx, location.bucket)
+	var tagging s3Tagging
+	_, err := s.client.GetBucketTagging(context.WithValue(ctx, taggingKey{}, &tagging), location.bucket)
 	if err == nil {
-		for _, key := range s.HoldKeys {
-			if value, isSet := tags.ToMap()[key]; isSet && value != "false" {
-				holds = append(holds, fmt.Sprintf("bucket tag %s=%s", key, value))
+		for _, tag := range tagging.Tags {
+			if tag.Key == "" {
+				return Answer{}, fmt.Errorf("a tag of bucket %q has no Key", location.bucket)
+			} else if slices.Contains(s.HoldKeys, tag.Key) && tag.Value != "false" {
+				holds = append(holds, fmt.Sprintf("bucket tag %s=%.256s", tag.Key, tag.Value))
 			}
 		}
 	} else if !hasErrorCode(err, "NoSuchTagSet") {

@@ -39,9 +39,23 @@ func (t s3Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	if tagging, isRequested := request.Context().Value(taggingKey{}).(*s3Tagging); isRequested && expectedRoot == s3RootElements["tagging"] {
+		if err := xml.Unmarshal(body, tagging); err != nil {
+			return nil, err
+		}
+		body = []byte("<Tagging><TagSet/></Tagging>")
+	}
 	checked := *response
 	checked.Body = io.NopCloser(bytes.NewReader(body))
 	return &checked, nil
+}
+
+// taggingKey is the context key of the *s3Tagging into which s3Transport moves a bucket's tags.
+// minio-go would refuse all tags if MinIO's server could not have written one of them.
+type taggingKey struct{}
+
+type s3Tagging struct {
+	Tags []struct{ Key, Value string } `xml:"TagSet>Tag"`
 }
 
 // s3ListedObject has the elements on which a comparison depends, whatever ignore_etags is.
