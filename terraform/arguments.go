@@ -62,6 +62,41 @@ func (p *Plan) mayConfigure(r *resourceChange, path string) bool {
 		slices.ContainsFunc(paths.expressions, func(other string) bool { return isBelow(other) || hasPathPrefix(path, other) })
 }
 
+// isNullArgument reports whether the resource's block sets the top-level argument name to a variable that is null, which leaves it to the provider.
+func (p *Plan) isNullArgument(r *resourceChange, name string) bool {
+	module := instanceKey().ReplaceAllString(r.getModuleInstance(), "")
+	declared := p.declarations.arguments[blockKey{module, "resource." + r.Type + "." + r.Name}]
+	return p.hasDeclarations() && r.isManaged() && len(declared) == 1 && declared[0][name] != nil && p.isNullVariable(module, declared[0][name].Expr)
+}
+
+// isNullVariable follows a reference to a whole variable through the calls of module and its ancestors.
+func (p *Plan) isNullVariable(module string, expression hcl.Expression) bool {
+	reference, isReference := expression.(*hclsyntax.ScopeTraversalExpr)
+	if !isReference || len(reference.Traversal) != 2 || reference.Traversal.RootName() != "var" {
+		return false
+	}
+	name := getReferenceName(reference.Traversal, 1)
+	if module == "" {
+		variable, exists := p.document.Variables[name]
+		return exists && variable.Value == nil && !slices.Contains(p.declarations.ephemeralVariables, name)
+	}
+	names := strings.Split(module, ".")
+	parent := strings.Join(names[:len(names)-2], ".")
+	calls := p.declarations.arguments[blockKey{parent, "module." + names[len(names)-1]}]
+	if len(calls) != 1 {
+		return false
+	} else if argument := calls[0][name]; argument != nil {
+		return p.isNullVariable(parent, argument.Expr)
+	}
+	configuration, arguments := p.document.Configuration.RootModule, attributes(nil)
+	for index := 1; index < len(names); index += 2 {
+		call := configuration.ModuleCalls[names[index]]
+		configuration, arguments = call.Module, call.Expressions // Unlike calls, it includes the escaping block "_".
+	}
+	variable, exists := configuration.Variables[name]
+	return exists && variable.Default == nil && arguments[name] == nil
+}
+
 func hasPathPrefix(path, prefix string) bool {
 	return prefix == "" || strings.HasPrefix(path+".", prefix+".")
 }

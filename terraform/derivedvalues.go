@@ -29,6 +29,8 @@ type sourceReference struct {
 	argument string
 	// innerArgument is the argument whose expression has the reference, also in a nested block.
 	innerArgument string
+	// member is the name of the member that has the reference, if the argument is an object with that constant name.
+	member string
 	// target is the address of a resource, data source, local value, variable or module call. Only a reference has one.
 	target string
 	// attribute is empty if the reference can read any attribute of target.
@@ -104,6 +106,7 @@ func listSourceReferences(module, enclosing string, body hcl.Body) (references [
 				nameCount++
 			}
 			reference.target, reference.attribute = joinAddress(module, reference.target), getReferenceName(traversal, nameCount)
+			reference.member = findEnclosingMember(argument.Expr, traversal.SourceRange())
 			reference.isMarked = slices.ContainsFunc(markedRanges, traversal.SourceRange().Overlaps)
 			references = append(references, reference)
 		}
@@ -121,6 +124,18 @@ func listSourceReferences(module, enclosing string, body hcl.Body) (references [
 		}
 	}
 	return references
+}
+
+// findEnclosingMember returns "" unless expression is an object, and inner is in the value of a member whose name is an identifier.
+func findEnclosingMember(expression hcl.Expression, inner hcl.Range) string {
+	if object, isObject := expression.(*hclsyntax.ObjectConsExpr); isObject {
+		for _, item := range object.Items {
+			if item.ValueExpr.Range().Overlaps(inner) {
+				return hcl.ExprAsKeyword(item.KeyExpr)
+			}
+		}
+	}
+	return ""
 }
 
 // listElementAttributes returns NAME of each COLLECTION[EXPRESSION].NAME in expression, by the range of COLLECTION.
@@ -163,7 +178,11 @@ func (g referenceGraph) findReference(pending []sourceReference, isFound func(so
 		isOneOutput := names[len(names)-2] == "module" && reference.attribute != ""
 		// The AWS provider copies no tag or password into a listed attribute.
 		skipsInert := strings.HasPrefix(names[len(names)-2], "aws_") && listedAttributes[reference.attribute]
+		isOneMember := names[len(names)-2] == "local" && reference.attribute != ""
 		for _, next := range g[reference.target] {
+			if isOneMember && next.member != "" && next.member != reference.attribute {
+				continue
+			}
 			if (!isOneOutput || next.argument == reference.attribute) && (!skipsInert || !inertAttributes[next.argument]) {
 				pending = append(pending, next)
 			}

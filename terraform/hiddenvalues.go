@@ -155,6 +155,6 @@ func (r resourceIdentity) listUnknownPaths(path string, value any) (paths []stri
 // listConfiguredUnknowns is listUnknownPaths without the values that the configuration leaves to the provider, such as a new ID.
 func (p *Plan) listConfiguredUnknowns(r *resourceChange) []string {
 	return slices.DeleteFunc(r.listUnknownPaths("", maskUnknown(r.Change.After, r.Change.AfterUnknown)), func(path string) bool {
-		return !p.mayConfigure(r, path)
+		return !p.mayConfigure(r, path) || p.isNullArgument(r, path)
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/terraform"
 )
 
 // Terraform creates the replacement of b first, and then deletes the old b.
@@ -22,31 +21,6 @@ func TestDeletionFollowsTheCreationOfEitherOfTwoEqualReplacements(t *testing.T) 
 	applyWrite(application, newRuleWrite("sg-4"))
 	_, err := application.BeginWrite(newWrite(ruleType, formatRule("sg-2"), ""))
 	knownbug.ExpectFailure(t, "V4-6", err, "the plan has no operation delete")
-}
-
-func TestNullVariableIsNoUnknownValue(t *testing.T) {
-	text := addMembers(formatCreation("aws_sns_topic", `"region":"r"`, `"name":true`), `"variables":{"name":{"value":null}}`)
-	_, err := readSavedPlan(t, text, "variable \"name\" {}\n"+`resource "aws_sns_topic" "a" { name = var.name }`).ListChanges(nil)
-	knownbug.ExpectFailure(t, "V4-7", err, "attribute name is "+terraform.ErrUnknownValue.Error())
-}
-
-func TestPublicMemberOfALocalValueDoesNotDeriveFromItsSecrets(t *testing.T) {
-	text := formatCopyPlan("aws_sns_topic", "create", "", `"name":"alerts"`, stateWithCopy)
-	listChanges := func(otherMember string) error {
-		_, err := readSavedPlan(t, text, `locals { settings = { name = "alerts", other = `+otherMember+` } }
-			resource "aws_sns_topic" "a" { name = local.settings.name }`).ListChanges(nil)
-		return err
-	}
-	require.NoError(t, listChanges(`"public"`))
-	knownbug.ExpectFailure(t, "V4-36", listChanges("data.aws_sqs_queue.b[0].arn"), "can derive")
-}
-
-func TestRestrictionOfAServiceDoesNotCoverAnotherOneInItsCluster(t *testing.T) {
-	const prefix = "arn:aws:ecs:r:" + otherAccount + ":service/"
-	const service = `"arn":"` + prefix + `main/web","cluster":"main","name":"web"`
-	workspace := require.Value(terraform.CreateWorkspace(t.TempDir(), parsePlan(formatUpdate("aws_ecs_service", service, service+`,"desired_count":2`))))
-	require.NoError(t, workspace.CheckRestrictions(newRestrictedState(prefix+"other/payments")))
-	knownbug.ExpectFailure(t, "V4-37", workspace.CheckRestrictions(newRestrictedState(prefix+"main/payments")), "its attribute cluster can name")
 }
 
 func TestRestrictionOfABucketDoesNotCoverAResourceOfAnotherProviderWithASecret(t *testing.T) {
@@ -91,4 +65,10 @@ func TestExemptCreationHasAChangeThatOutdatesEvidence(t *testing.T) {
 		violation = errors.New("the creation has no change")
 	}
 	knownbug.ExpectFailure(t, "L11", violation, "has no change")
+}
+
+func TestPublicValueThatEqualsASecretIsLogged(t *testing.T) {
+	text := addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"production"`, ""), "production")
+	_, err := readSavedPlan(t, strings.Replace(text, `"root_module":{`, `"root_module":{"resources":[{"address":"aws_sns_topic.a"}],`, 1), `resource "aws_sns_topic" "a" { name = var.stage }`).ListChanges(nil)
+	knownbug.ExpectFailure(t, "V4-36", err, "contains a value of var.a")
 }

@@ -1,11 +1,13 @@
 package terraform_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/secrets"
+	"github.com/pilgrim-cloud/declog/terraform"
 )
 
 // V5-87.
@@ -41,4 +43,60 @@ func TestIDThatIsACredentialIsADigest(t *testing.T) {
 	if err := secrets.ScanContent([]byte(change.GetContent())); err != nil || getDescription(change, "new.status") != "Inactive" {
 		t.Errorf("the secret scan gives %v for %s", err, change.GetContent())
 	}
+}
+
+// V4-7.
+func TestNullVariableIsNoUnknownValue(t *testing.T) {
+	const resource = `resource "aws_sns_topic" "a" { name = var.name }`
+	creation := addMembers(formatCreation("aws_sns_topic", `"region":"r"`, `"name":true`), `"variables":{"name":{"value":null},"other":{"value":"a"}}`)
+	for expression, isUnknown := range map[string]bool{"var.name": false, "var.other": true, "coalesce(var.name, uuid())": true, "local.name": true} {
+		_, err := readSavedPlan(t, creation, strings.Replace(resource, "var.name", expression, 1)).ListChanges(nil)
+		if errors.Is(err, terraform.ErrUnknownValue) != isUnknown {
+			t.Errorf("the argument %s gives the error %v", expression, err)
+		}
+	}
+	for _, test := range []struct {
+		arguments, expressions string
+		isUnknown              bool
+	}{{"", "", false}, {"name = var.name", `"name":{}`, false}, {"name = uuid()", `"name":{}`, true}, {"_ { name = uuid() }", `"name":{}`, true}} {
+		text := addMembers(strings.Replace(creation, `"aws_sns_topic.a"`, `"module.m[0].aws_sns_topic.a"`, 1),
+			`"configuration":{"root_module":{"module_calls":{"m":{"expressions":{`+test.expressions+`},"module":{"variables":{"name":{"default":null}}}}}}}`)
+		_, err := readSavedPlan(t, text, "module \"m\" {\n"+test.arguments+"\n}", "m-m/main.tf", resource).ListChanges(nil)
+		if errors.Is(err, terraform.ErrUnknownValue) != test.isUnknown {
+			t.Errorf("%+v gives the error %v", test, err)
+		}
+	}
+}
+
+// V4-36.
+func TestPublicMemberOfALocalValueDoesNotDeriveFromItsSecrets(t *testing.T) {
+	text := formatCopyPlan("aws_sns_topic", "create", "", `"name":"alerts"`, stateWithCopy)
+	for _, test := range []struct {
+		value, reference string
+		isRefused        bool
+	}{
+		{`{ name = "alerts", other = COPY }`, ".name", false},
+		{`{ name = "alerts", other = COPY }`, ".other", true},
+		{`{ name = "alerts", other = COPY }`, "[var.key]", true},
+		{`{ name = "alerts", other = { name = COPY } }`, ".other.name", true},
+		{`{ name = "alerts", (other) = COPY }`, ".name", true},
+		{`{ name = "alerts", "name" = COPY }`, ".name", true},
+		{`merge({ name = "alerts" }, { other = COPY })`, ".name", true},
+		{`{ name = local.rest.other }`, ".name", true},
+	} {
+		source := "locals {\nrest = { other = COPY }\nsettings = " + test.value + "\n}\n" + `resource "aws_sns_topic" "a" { name = local.settings` + test.reference + " }"
+		_, err := readSavedPlan(t, text, strings.ReplaceAll(source, "COPY", "data.aws_sqs_queue.b[0].arn")).ListChanges(nil)
+		checkSensitiveError(t, err, test.isRefused, fmt.Sprintf("%+v", test))
+	}
+}
+
+// V4-37.
+func TestRestrictionOfAServiceDoesNotCoverAnotherOneInItsCluster(t *testing.T) {
+	const prefix = "arn:aws:ecs:r:" + otherAccount
+	const service = `"arn":"` + prefix + `:service/main/web","cluster":"main","name":"web"`
+	for pattern, isExpected := range map[string]bool{":service/main/payments": false, ":service/main/web": true, ":service/main/*": true, ":cluster/main": true} {
+		checkRestricted(t, parsePlan(formatUpdate("aws_ecs_service", service, service+`,"desired_count":2`)), prefix+pattern, "", isExpected)
+	}
+	checkRestricted(t, parsePlan(formatUpdate("aws_ecs_service", service, service+`,"peer":"payments"`)), prefix+":service/main/payments", "", true)
+	checkRestricted(t, parsePlan(formatCreation("aws_ecs_cluster_capacity_providers", `"cluster_name":"main"`, "")), prefix+":service/main/payments", "", true)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -55,6 +56,8 @@ type resourceReferences struct {
 	// isObject is set if the resource has an ARN of its own, so that it is more than the configuration of another object.
 	isObject bool
 	isExempt bool
+	// arn is that of the existing object, or empty.
+	arn string
 	// hasPriorObject is set unless the resource is only created.
 	hasPriorObject bool
 	// unknownPath is empty unless the configuration sets a value that is never compared, because the plan lacks it and no proxy sees it.
@@ -66,6 +69,7 @@ func listReferences(mappers ...*resourceMapper) (references []resourceReferences
 		r := resourceReferences{resource: m.resource.resourceIdentity, names: m.listAffectedNames(false), attributesByValue: map[string]string{}}
 		r.isObject = m.before["arn"] != nil || m.after["arn"] != nil
 		r.hasPriorObject = m.before != nil
+		r.arn, _ = m.before["arn"].(string)
 		if r.isExempt = m.state == stateExempt; r.isExempt {
 			r.actions = []string{ActionUnmapped}
 		}
@@ -144,13 +148,17 @@ func (r *resourceReferences) findRestrictedReference(record *pb.RestrictionRecor
 		return "its attribute " + r.unknownPath + " can name, because it is unknown; use 'declog apply', which checks the final value"
 	}
 	service, identifier := splitPattern(pattern)
+	segments := identifier
+	if offset := strings.LastIndexByte(identifier, '/'); offset >= 0 && r.isSiblingOf(pattern) { // Both name their parent, which neither changes.
+		segments = identifier[offset+1:]
+	}
 	comparesOnlyNames := len(actions) > 0 && r.isObject && !slices.Contains(actions, ActionUnmapped)
 	for _, value := range slices.Sorted(maps.Keys(r.attributesByValue)) {
 		if comparesOnlyNames && !r.resource.isNameSource(r.attributesByValue[value]) { // The deletion of a store does not delete its key.
 			continue
 		}
 		if value != "" && genesis.MatchResource(pattern, value) ||
-			r.mayBelongTo(service) && (containsIdentifier(identifier, value) || isQualifiedName(pattern, identifier, value)) {
+			r.mayBelongTo(service) && (containsIdentifier(segments, value) || isQualifiedName(pattern, identifier, value)) {
 			return "its attribute " + r.attributesByValue[value] + " can name"
 		}
 	}
@@ -159,6 +167,11 @@ func (r *resourceReferences) findRestrictedReference(record *pb.RestrictionRecor
 		return "can cover it, because the plan does not show its ARN"
 	}
 	return ""
+}
+
+// isSiblingOf reports whether the resource's own ARN differs from pattern only in its last segment.
+func (r *resourceReferences) isSiblingOf(pattern string) bool {
+	return strings.HasPrefix(pattern, "arn:") && strings.Contains(r.arn, "/") && path.Dir(r.arn) == path.Dir(pattern)
 }
 
 // splitPattern returns the pattern of an ARN's service, and the part of a restriction's pattern after the kind of object.

@@ -1,0 +1,13 @@
+# V4-36: A public value counted as a secret
+
+Known since release 0.4.
+
+**Symptom.** A name from one member of a local value was refused because another member came from a secret. So is a public value that equals a secret.
+
+**Cause.** The graph of references had one node for the whole local value.
+
+**Fix.** If the value is written as one object, a reference to a member skips the other members whose names are identifiers. A computed or quoted name can replace any member, so it counts for all.
+
+**Test.** `TestPublicMemberOfALocalValueDoesNotDeriveFromItsSecrets`, formerly an expected failure.
+
+**Open.** An equal value is still refused until `declog_public` lists it, because the comparison is what finds the copies that no reference shows. The expected failure is `TestPublicValueThatEqualsASecretIsLogged`.
