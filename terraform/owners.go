@@ -110,11 +110,12 @@ func (m *resourceMapper) checkOwner() {
 		constantTags, _ := m.plan.findConstantTags(m.providers[0]).(attributes)
 		tags = append(tags, constantTags)
 	}
-	if m.resource.write != nil {
+	switch {
+	case m.resource.write != nil:
 		tags = append(tags, readAssertions(m.resource.write.owner)...)
-	} else if m.hasPostponedOwner() {
+	case m.hasPostponedOwner():
 		m.addPlanTimeGap("a postponed data source can show a restriction of its security group or principal: use 'declog apply'")
-	} else if !isComplete && !m.plan.isProxied && findOwnerReference(m.resource.Type).ownerType != untaggedOwnerType {
+	case !isComplete && !m.plan.isProxied && findOwnerReference(m.resource.Type).ownerType != untaggedOwnerType:
 		m.addGap("the plan does not show whether its security group or principal asserts a restriction: add a data source for it, or use 'declog apply'")
 	}
 	m.checkOwnerTags(tags)
