@@ -56,8 +56,7 @@ func (c *Client) requestClaim(ctx context.Context, options verify.GateOptions, d
 	if err != nil {
 		return nil, nil, err
 	}
-	checkExecutable := func(decision *verify.Decision) error { return decision.CheckExecutable(options, time.Now()) }
-	if err := cmp.Or(c.checkDecisions(ctx, decisions, checkExecutable), verify.CheckWholePlan(options.PlanChanges, decisions...)); err != nil {
+	if err := c.checkBeforeClaim(ctx, options, decisions); err != nil {
 		return nil, nil, err
 	}
 	answer, err := c.submitClaim(ctx, claim)
@@ -65,6 +64,11 @@ func (c *Client) requestClaim(ctx context.Context, options verify.GateOptions, d
 		return nil, nil, fmt.Errorf("claim with ID %q: %w", claim.GetClaimId(), err)
 	}
 	return claim, answer, nil
+}
+
+func (c *Client) checkBeforeClaim(ctx context.Context, options verify.GateOptions, decisions []*verify.Decision) error {
+	checkExecutable := func(decision *verify.Decision) error { return decision.CheckExecutable(options, time.Now()) }
+	return cmp.Or(c.checkDecisions(ctx, decisions, checkExecutable), verify.CheckWholePlan(options.PlanChanges, decisions...))
 }
 
 // RecordResult logs whether the client applied the changes that it claimed with claimID, and returns that entry.
@@ -147,12 +151,17 @@ func (c *Client) listResults(ctx context.Context, claimedIndex uint64, granted *
 	return entries, nil
 }
 
-func (c *Client) buildClaim(kind pb.ClaimKind, claimID, note string, entryIndexes []uint64) (*pb.Claim, error) {
+func (c *Client) newClaim(kind pb.ClaimKind, claimID, note string, entryIndexes []uint64) *pb.Claim {
 	claim := &pb.Claim{
 		Kind: kind, Client: c.name, ClaimId: claimID, Note: note,
 		EntryIndexes: slices.Compact(slices.Sorted(slices.Values(entryIndexes))), Nonce: make([]byte, genesis.ClaimNonceLength),
 	}
 	rand.Read(claim.Nonce)
+	return claim
+}
+
+func (c *Client) buildClaim(kind pb.ClaimKind, claimID, note string, entryIndexes []uint64) (*pb.Claim, error) {
+	claim := c.newClaim(kind, claimID, note, entryIndexes)
 	if err := genesis.ValidateClaim(claim); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}

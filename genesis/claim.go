@@ -18,7 +18,7 @@ const (
 // ValidateClaim checks everything about a claim that depends on no log.
 func ValidateClaim(claim *pb.Claim) error {
 	if kind := claim.GetKind(); kind == pb.ClaimKind_CLAIM_KIND_UNSPECIFIED || pb.ClaimKind_name[int32(kind)] == "" {
-		return fmt.Errorf("claim has kind %v, expected CLAIM_KIND_ACQUIRE, CLAIM_KIND_APPLIED, CLAIM_KIND_FAILED, CLAIM_KIND_ABORTED or CLAIM_KIND_EXEMPT", kind)
+		return fmt.Errorf("claim has kind %v, expected CLAIM_KIND_ACQUIRE or another defined value of ClaimKind", kind)
 	}
 	if err := cmp.Or(validateName("client", claim.GetClient()), validateText("claim ID", claim.GetClaimId(), MaxClaimIDLength)); err != nil {
 		return err
@@ -27,7 +27,14 @@ func ValidateClaim(claim *pb.Claim) error {
 		return fmt.Errorf("nonce has %d bytes, expected %d", length, ClaimNonceLength)
 	}
 	indexes := claim.GetEntryIndexes()
-	if (len(indexes) == 0) != (claim.GetKind() == pb.ClaimKind_CLAIM_KIND_EXEMPT) || len(indexes) > MaxClaimIndexes {
+	switch isExempt := claim.GetKind() == pb.ClaimKind_CLAIM_KIND_EXEMPT; {
+	case claim.GetIsExclusive():
+		if isExempt || len(indexes) > 1 {
+			return fmt.Errorf("exclusive claim has kind %v and %d entry indexes, expected at most 1, and not CLAIM_KIND_EXEMPT", claim.GetKind(), len(indexes))
+		}
+	case claim.GetKind() >= pb.ClaimKind_CLAIM_KIND_QUERY || claim.PreviousIndex != nil:
+		return fmt.Errorf("claim of kind %v lacks is_exclusive, which previous_index and the kinds from CLAIM_KIND_QUERY on need", claim.GetKind())
+	case (len(indexes) == 0) != isExempt || len(indexes) > MaxClaimIndexes:
 		return fmt.Errorf("claim has %d entry indexes, expected 1 to %d, or 0 with CLAIM_KIND_EXEMPT", len(indexes), MaxClaimIndexes)
 	}
 	for offset, index := range indexes[min(1, len(indexes)):] {
@@ -43,7 +50,8 @@ func ValidateClaim(claim *pb.Claim) error {
 
 // IsFinalResult reports whether result closes its claim, so that nobody passes the gate with it again.
 func IsFinalResult(result *pb.Claim) bool {
-	return result.GetKind() == pb.ClaimKind_CLAIM_KIND_APPLIED || result.GetKind() == pb.ClaimKind_CLAIM_KIND_ABORTED
+	kind := result.GetKind()
+	return kind == pb.ClaimKind_CLAIM_KIND_APPLIED || kind == pb.ClaimKind_CLAIM_KIND_ABORTED || kind == pb.ClaimKind_CLAIM_KIND_ENDED
 }
 
 // FindClaimant returns the claim's client, or an error if that client can claim nothing.

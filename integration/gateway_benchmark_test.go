@@ -197,6 +197,7 @@ func (l *gatewayLoad) sendCall(ctx context.Context, httpClient *http.Client, num
 	}
 	request := require.Value(http.NewRequestWithContext(ctx, http.MethodPost, l.baseURL+path, strings.NewReader(body)))
 	request.Header = http.Header{"Authorization": {"Bearer " + l.tokens[caller]}, "Content-Type": {"application/json"}, "Accept": {"application/json, text/event-stream"}}
+	request.Header.Set("Idempotency-Key", fmt.Sprint(number))
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return steps, err

@@ -29,7 +29,7 @@ const kubernetesGatewayConfig = `
 tls_certificate_file = "tls.crt"
 tls_key_file = "tls.key"
 tokens.prod-api-server = {file = "api-server.token", scope = ["kubernetes/prod/*"]}
-kubernetes.prod.api_server = "prod-api-server"
+kubernetes.prod = {api_server = "prod-api-server", request_timeout_seconds = 1}
 issuers.prod = {url = "%[1]s", audience = "declog", ca_file = "%[2]s", scope = '["bucket/" + claims["kubernetes.io"]["namespace"] + "/*"]'}
 http.storage = {url = "%[4]s", tools.empty = {route = "DELETE /buckets/{name...}", resource = '"bucket/" + arguments.path.name'}}
 
@@ -229,7 +229,7 @@ func (c *guardedCluster) testBindingsAndPolicies(t *testing.T) {
 func (c *guardedCluster) testTokens(t *testing.T) {
 	sendRequest := func(token, method, path string) string {
 		request := require.Value(http.NewRequestWithContext(t.Context(), method, "https://"+c.address+path, nil))
-		request.Header.Set("Authorization", "Bearer "+token)
+		request.Header = http.Header{"Authorization": {"Bearer " + token}, "Idempotency-Key": {"run-1"}}
 		response, err := c.httpClient.Do(request)
 		require.NoError(t, err)
 		defer response.Body.Close()

@@ -117,5 +117,5 @@ func TestGatewayGuardsTheReferenceFilesystemServer(t *testing.T) {
 	g.runAsOperators("escalations", "resolve", gjson.Get(pending, "_meta.declog/entry").Raw, "--approve", "--reason", "archive the plan")
 	requireText(t, runAgent("move_file", move), "Successfully moved")
 	requireContent(plan+".old", "original")
-	requireText(t, runAgent("move_file", move), "declog: pending (entry")
+	requireText(t, runAgent("move_file", move), `"isError":true`, "declog: completed (entry")
 }

@@ -8,7 +8,10 @@ import {buildSignedMessage, hashMessage, requireCondition} from './primitives.js
 /** @type {Record<string, string>} */
 const actionOutcomes = {restriction: 'restricted', restriction_release: 'restriction_released', withdrawal: 'withdrawn'};
 /** @type {Record<string, string>} */
-const acceptedOutcomes = {CLAIM_KIND_ACQUIRE: 'claimed', CLAIM_KIND_EXEMPT: 'claimed', CLAIM_KIND_APPLIED: 'applied', CLAIM_KIND_FAILED: 'failed', CLAIM_KIND_ABORTED: 'failed'};
+const acceptedOutcomes = {
+  CLAIM_KIND_ACQUIRE: 'claimed', CLAIM_KIND_EXEMPT: 'claimed', CLAIM_KIND_APPLIED: 'applied', CLAIM_KIND_FAILED: 'failed', CLAIM_KIND_ABORTED: 'failed',
+  CLAIM_KIND_QUERY: 'queried', CLAIM_KIND_UNSENT: 'failed', CLAIM_KIND_STARTED: 'unconfirmed', CLAIM_KIND_ENDED: 'unconfirmed',
+};
 
 /**
  * @param {string} pattern a name, or a prefix followed by "*"
@@ -44,7 +47,7 @@ export function verifyGateEntry(logId, configuration, {entry, profile}) {
   if (entry.claim) {
     const {claim, denial} = entry.claim;
     requireCondition(acceptedOutcomes[claim?.kind] && typeof denial === 'string', 'the claim is malformed');
-    if (denial === 'CLAIM_DENIAL_UNSPECIFIED') return acceptedOutcomes[claim.kind];
+    if (denial === 'CLAIM_DENIAL_UNSPECIFIED' || claim.kind === 'CLAIM_KIND_QUERY') return acceptedOutcomes[claim.kind];
     return denial === 'CLAIM_DENIAL_ALREADY_CLAIMED' ? 'already_claimed' : 'claim_denied';
   }
   const {action, signatures, installed} = entry.governance;

@@ -46,6 +46,10 @@ var denials = map[pb.ClaimDenial]struct {
 	pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_IN_CLAIM:  {ErrConflict, "has evidence that another change of the same claim outdates"},
 	pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD:   {ErrConflict, "has evidence that is older than the ledger's record of applied changes"},
 
+	pb.ClaimDenial_CLAIM_DENIAL_KEY_OPEN:           {ErrClaimed, "has an exclusive claim ID that is granted and has no result"},
+	pb.ClaimDenial_CLAIM_DENIAL_KEY_CLOSED:         {ErrClaimed, "has an exclusive claim ID that already has a result"},
+	pb.ClaimDenial_CLAIM_DENIAL_TOO_MANY_OPEN_KEYS: {ErrNotPermitted, "must wait, because its client has the maximum number of exclusive claims without a result"},
+
 	pb.ClaimDenial_CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED: {
 		ErrConflict, "must wait for the results of the claimed changes from before the upgrade to protocol version 4, or for one execution window",
 	},
@@ -83,18 +87,25 @@ func verifyClaim(log *genesis.Log, entry *pb.Entry) (*Decision, error) {
 
 func getClaimOutcome(record *pb.ClaimRecord) pb.Outcome {
 	switch denial, kind := record.GetDenial(), record.GetClaim().GetKind(); {
+	case kind == pb.ClaimKind_CLAIM_KIND_QUERY:
+		return pb.Outcome_OUTCOME_QUERIED
 	case denial == pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED:
 		return pb.Outcome_OUTCOME_ALREADY_CLAIMED
 	case denial != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED:
 		return pb.Outcome_OUTCOME_CLAIM_DENIED
 	case kind == pb.ClaimKind_CLAIM_KIND_APPLIED:
 		return pb.Outcome_OUTCOME_APPLIED
-	case kind == pb.ClaimKind_CLAIM_KIND_FAILED || kind == pb.ClaimKind_CLAIM_KIND_ABORTED:
+	case kind == pb.ClaimKind_CLAIM_KIND_FAILED || kind == pb.ClaimKind_CLAIM_KIND_ABORTED || kind == pb.ClaimKind_CLAIM_KIND_UNSENT:
 		return pb.Outcome_OUTCOME_FAILED
+	case kind == pb.ClaimKind_CLAIM_KIND_STARTED || kind == pb.ClaimKind_CLAIM_KIND_ENDED:
+		return pb.Outcome_OUTCOME_UNCONFIRMED
 	default:
 		return pb.Outcome_OUTCOME_CLAIMED
 	}
 }
+
+// unauthorizedSubject describes an exclusive claim that names no authorization.
+const unauthorizedSubject = "an observed call"
 
 func (d *Decision) describeClaim() string {
 	claim := d.GetClaim()
@@ -102,8 +113,10 @@ func (d *Decision) describeClaim() string {
 		return fmt.Sprintf("%s with claim ID %q relied on exemptions: %s", claim.GetClient(), claim.GetClaimId(), claim.GetNote())
 	}
 	indexes := claim.GetEntryIndexes()
-	subject := fmt.Sprintf("entry %d", indexes[0])
-	if len(indexes) > 1 {
+	subject := unauthorizedSubject
+	if len(indexes) == 1 {
+		subject = fmt.Sprintf("entry %d", indexes[0])
+	} else if len(indexes) > 1 {
 		subject = fmt.Sprintf("%d entries from %d to %d", len(indexes), indexes[0], indexes[len(indexes)-1])
 	}
 	var text string
@@ -114,6 +127,10 @@ func (d *Decision) describeClaim() string {
 		text = "applied " + subject
 	case pb.Outcome_OUTCOME_FAILED:
 		text = "failed to apply " + subject
+	case pb.Outcome_OUTCOME_UNCONFIRMED:
+		text = "forwarded " + subject + " with an unknown effect"
+	case pb.Outcome_OUTCOME_QUERIED:
+		text = "queried the state of its call"
 	default:
 		text = fmt.Sprintf("requested %s, but %s", subject, describeDenial(d.Entry.GetClaim()))
 	}
@@ -125,6 +142,9 @@ func (d *Decision) describeClaim() string {
 
 func describeDenial(record *pb.ClaimRecord) string {
 	text := fmt.Sprintf("entry %d %s", record.GetDeniedIndex(), denials[record.GetDenial()].text)
+	if claim := record.GetClaim(); claim.GetIsExclusive() && len(claim.GetEntryIndexes()) == 0 {
+		text = unauthorizedSubject + " " + denials[record.GetDenial()].text
+	}
 	if record.WithdrawalIndex != nil {
 		text += fmt.Sprintf(" in entry %d", record.GetWithdrawalIndex())
 	}

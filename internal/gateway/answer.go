@@ -50,6 +50,8 @@ type answer struct {
 	Entry   *uint64 `json:"entry,omitzero"`
 	// ProposalKey is the idempotency key in the log, which also names a proposal that has no entry yet.
 	ProposalKey string `json:"proposal_key,omitzero"`
+	// ClaimID is set if the call is claimed.
+	ClaimID string `json:"claim_id,omitzero"`
 }
 
 func newAnswer(status status, format string, arguments ...any) *answer {

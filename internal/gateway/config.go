@@ -82,6 +82,8 @@ type ToolConfig struct {
 type KubernetesConfig struct {
 	// APIServer is the name of the only caller that may send admission reviews.
 	APIServer string `toml:"api_server"`
+	// RequestTimeoutSeconds is the API server's --request-timeout, or 0 for its default.
+	RequestTimeoutSeconds float64 `toml:"request_timeout_seconds"`
 }
 
 // BuildDefaultConfig returns the values of the keys that a file in directory omits.

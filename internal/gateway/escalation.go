@@ -40,7 +40,10 @@ func (e *exchange) hasCauseEnded(ctx context.Context, escalation *verify.Decisio
 	case pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED, pb.EscalationReason_ESCALATION_REASON_REVOKED:
 		return true, nil
 	case pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT:
-		return !isInCooldown(escalation), nil
+		if !e.isInCooldown(escalation) {
+			return true, nil
+		}
+		return e.hasLaterCommit(ctx, escalation)
 	case pb.EscalationReason_ESCALATION_REASON_RESTRICTED:
 		state, err := e.cluster.GetGovernance(ctx)
 		return err == nil && state.FindRestriction(e.call.change) == nil, err
@@ -50,6 +53,24 @@ func (e *exchange) hasCauseEnded(ctx context.Context, escalation *verify.Decisio
 	case pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED:
 		current, err := e.cluster.GetRecentConfiguration(ctx)
 		return err == nil && current.Sequence > escalation.Configuration.Sequence && takesVotes(matchDomain(current, e.call.change)), err
+	}
+	return false, nil
+}
+
+// hasLaterCommit reports whether the change has a commit since the admission of escalation. The attempt limit counts pending proposals,
+// so it may then have ended. Each further proposal needs another commit, so retries cannot multiply the escalations.
+func (e *exchange) hasLaterCommit(ctx context.Context, escalation *verify.Decision) (bool, error) {
+	firstTimeMs := escalation.Entry.GetLedgerTimeMs() - escalation.Configuration.Parameters.GetMaxProposalLifetimeMs()
+	query := &pb.SearchQuery{Resource: e.call.change.GetResource(), Outcome: pb.Outcome_OUTCOME_COMMITTED, FirstTimeMs: firstTimeMs}
+	for commit, err := range e.cluster.Search(ctx, query, 0) {
+		if errors.Is(err, client.ErrIncompleteSearch) {
+			break
+		} else if err != nil {
+			return false, err
+		} else if commit.Entry.GetHeight() >= escalation.Entry.GetDecision().GetFirstHeight() && commit.CheckChange(e.call.change) == nil {
+			e.evidence = nil
+			return true, nil
+		}
 	}
 	return false, nil
 }
@@ -78,7 +99,17 @@ func (p *pipeline) followEscalations(clientName string, loaded chan<- struct{}) 
 // searchEscalations returns the index at which the next search begins.
 func (p *pipeline) searchEscalations(clientName string, nextIndex uint64) uint64 {
 	logSize, _ := p.cluster.GetLogSize(p.lifetime) // Without it, the next search repeats a part of this one.
-	query := &pb.SearchQuery{Client: clientName, Outcome: pb.Outcome_OUTCOME_ESCALATED, FirstTimeMs: time.Now().Add(-retryWindow).UnixMilli()}
+	query := &pb.SearchQuery{Client: clientName, Outcome: pb.Outcome_OUTCOME_ESCALATED}
+	if nextIndex == 0 {
+		if logSize == 0 {
+			return 0
+		}
+		latest, err := p.cluster.WaitByIndex(p.lifetime, logSize-1) // A local clock that is ahead would hide escalations.
+		if err != nil {
+			return 0
+		}
+		query.FirstTimeMs = max(min(latest.Entry.GetLedgerTimeMs(), time.Now().UnixMilli())-retryWindow.Milliseconds(), 0)
+	}
 	for escalation, err := range p.cluster.Search(p.lifetime, query, nextIndex) {
 		if errors.Is(err, client.ErrIncompleteSearch) || p.lifetime.Err() != nil {
 			break

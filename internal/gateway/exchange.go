@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -20,15 +21,6 @@ var errNotSent = errors.New("the call was not sent to the upstream server")
 // forwardFunc sends a call to the upstream server once. After any error but errNotSent, its effect is unknown.
 type forwardFunc func(ctx context.Context) (outcome, error)
 
-// outcome is the result of a forwarded call.
-type outcome struct {
-	isApplied bool
-	// note enters the log, so it quotes nothing that the upstream server has sent.
-	note string
-	// settleTime delays the record of a change that takes effect after the gateway's response.
-	settleTime time.Duration
-}
-
 // exchange is one request on its way through the pipeline. An adapter calls admitCaller, then executeCall, and always finishExchange.
 type exchange struct {
 	origin
@@ -39,17 +31,33 @@ type exchange struct {
 	call    *call
 	// evidence is the latest that this request has collected, or nil if that is outdated.
 	evidence *bundle.Bundle
-	// authorization is the commit or approval that this request has claimed.
-	authorization *verify.Decision
+	// authorization is the commit or approval that this request has claimed, and grant the entry of that claim.
+	authorization, grant *verify.Decision
+	// previous is the last entry of the call's claim ID, if this request may claim after it.
+	previous *verify.Decision
+	// isUnexecuted is set if the ledger's latest answer lets this request claim, and isStateCurrent if no evidence was collected since.
+	isUnexecuted, isStateCurrent bool
+	// ledgerTimeMs is that of the ledger's latest answer.
+	ledgerTimeMs int64
+	conflict     conflict
+	// proposalKey is that of the latest generation that this request has handled.
+	proposalKey string
 }
 
 func (e *exchange) admitCaller() (err error) {
-	e.release, err = e.limiter.admitCall(e.caller.name)
+	if e.admission.RLock(); e.isClosed {
+		err = errors.New("the gateway is shutting down")
+	} else {
+		e.release, err = e.limiter.admitCall(e.caller.name)
+	}
+	if err != nil {
+		e.admission.RUnlock()
+	}
 	return err
 }
 
-// executeCall forwards at most once, and only with a claim on the change of c or in an observed domain. A nil c is a read, which needs no decision.
-func (e *exchange) executeCall(c *call, forward forwardFunc) (err error) {
+// executeCall forwards at most once, and only with a claim on c. A nil c is a read, which needs no decision.
+func (e *exchange) executeCall(c *call, forward forwardFunc) error {
 	waitCtx, cancel := e.startWait()
 	defer cancel()
 	if e.call = c; c == nil {
@@ -61,28 +69,46 @@ func (e *exchange) executeCall(c *call, forward forwardFunc) (err error) {
 	} else if len(keys) == 1 && c.idempotencyKey == "" {
 		c.idempotencyKey = keys[0]
 	}
-	if e.authorization, err = e.authorizeCall(waitCtx); errors.Is(err, errObserved) {
-		if _, err = e.forwardCall(context.WithoutCancel(e.connection), waitCtx, forward); err != nil && !errors.Is(err, errNotSent) {
-			return newAnswer(statusUnknown, "the upstream server gave no result, and may have executed the call: %v", err)
-		}
-		return err
-	} else if err != nil {
+	if err := e.claimCall(waitCtx); err != nil {
 		return err
 	}
-	result, err := e.forwardCall(context.WithoutCancel(e.connection), waitCtx, forward) // Canceling it would leave its effect unknown.
+	result, err := e.forwardCall(context.WithoutCancel(e.connection), waitCtx, func(ctx context.Context) (outcome, error) { // Canceling it would leave its effect unknown.
+		if err := waitCtx.Err(); err != nil { // The caller has left, or this process was paused.
+			return outcome{}, fmt.Errorf("%w: %w", errNotSent, err)
+		}
+		return forward(ctx)
+	})
 	switch {
 	case errors.Is(err, errNotSent):
-		e.recordUnforwarded(e.authorization)
-		return newEntryAnswer(statusUnavailable, e.authorization, "%v", err)
+		e.recordUnforwarded(e.grant, e.previous)
+		return newClaimAnswer(statusUnavailable, e.grant, "%v", err)
 	case err != nil:
-		e.reportUnrecorded(e.authorization, err)
-		return newUnknownAnswer(e.authorization, "the upstream server gave no result: "+err.Error())
+		e.reportUnrecorded(e.grant, err)
+		return newUnknownAnswer(e.grant, "the upstream server gave no result: "+err.Error())
 	}
-	e.recordForwarded(e.authorization, result, e.connection.Err() == nil)
+	e.recordOutcome(e.grant, result)
 	return nil
 }
 
-// forwardCall tries again while nothing was sent, so that a restart of the upstream server does not waste an approval.
+// claimCall sets e.grant, unless it returns an error.
+func (e *exchange) claimCall(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	fallback := e.startFallbackQuery(ctx)
+	err := e.authorizeCall(ctx)
+	if errors.Is(err, errObserved) {
+		err = e.claimAuthorization(ctx, nil)
+	}
+	if err != nil {
+		err = e.confirmUnexecuted(ctx, err, fallback)
+	}
+	for errors.Is(err, errRepeatable) {
+		err = e.repeatGrant(ctx)
+	}
+	return err
+}
+
+// forwardCall tries again while nothing was sent, so that a restart of the upstream server does not fail the call.
 func (e *exchange) forwardCall(ctx, waitCtx context.Context, forward forwardFunc) (outcome, error) {
 	defer e.times.addTimeSince(stepUpstream, time.Now())
 	for delay := firstPollDelay; ; delay *= 2 {
@@ -99,8 +125,12 @@ func (e *exchange) finishExchange(err error) *answer {
 			e.tasks.Wait()
 			e.release()
 		})
+		e.admission.RUnlock()
 	}
 	a, status := convertError(err), statusForwarded
+	if a != nil && a.ClaimID != "" {
+		a.ProposalKey = e.proposalKey
+	}
 	attributes := []slog.Attr{slog.String("server", e.server), slog.String("caller", e.caller.name), slog.Duration("duration", time.Since(e.arrivedAt))}
 	if e.call != nil {
 		attributes = append(attributes, slog.String("action", e.call.change.GetAction()))

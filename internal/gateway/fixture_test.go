@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -191,12 +192,20 @@ func (f *fixture) waitUntil(condition func() bool) {
 
 func (f *fixture) waitForResult(authorizationIndex uint64) (result *verify.Decision) {
 	f.t.Helper()
-	claimID := getClaimID(require.Value(f.admin.WaitByIndex(f.t.Context(), authorizationIndex)))
 	f.waitUntil(func() bool {
-		result, _ = f.admin.GetClaimState(f.t.Context(), claimID, authorizationIndex)
+		result = f.findLastClaim(authorizationIndex)
 		return result != nil && result.Outcome != pb.Outcome_OUTCOME_CLAIMED
 	})
 	return result
+}
+
+// findLastClaim returns the last grant or result of an authorization, or nil.
+func (f *fixture) findLastClaim(authorizationIndex uint64) (last *verify.Decision) {
+	for entry, err := range f.admin.Search(f.t.Context(), &pb.SearchQuery{ClaimOf: &authorizationIndex}, authorizationIndex) {
+		require.NoError(f.t, err)
+		last = entry
+	}
+	return last
 }
 
 // submitAction returns once every validator serves the entry of the action.
@@ -228,10 +237,33 @@ type faultyCluster struct {
 	*client.Client
 	// dropsClaims and dropsResults have the effect of a crash before that step.
 	dropsClaims, dropsResults bool
-	// keySuffix has the effect of an eviction of the idempotency keys without it.
-	keySuffix    string
-	afterClaim   func()
-	editEvidence func(*bundle.Bundle)
+	// keySuffix has the effect of an eviction of the idempotency keys without it, and so has each change of evictionCount.
+	keySuffix     string
+	evictionCount *atomic.Int64
+	afterClaim    func()
+	editEvidence  func(*bundle.Bundle)
+	// injectFault runs before and after each submission, claim, query and result. Its error replaces the step or its answer.
+	injectFault func(kind pb.ClaimKind, isAfter bool) error
+}
+
+func (c *faultyCluster) getKeySuffix() string {
+	if c.evictionCount != nil {
+		return fmt.Sprint(":", c.evictionCount.Load())
+	}
+	return c.keySuffix
+}
+
+func (c *faultyCluster) runStep(kind pb.ClaimKind, step func() (*verify.Decision, error)) (*verify.Decision, error) {
+	if c.injectFault == nil {
+		return step()
+	} else if err := c.injectFault(kind, false); err != nil {
+		return nil, err
+	}
+	decision, err := step()
+	if err := c.injectFault(kind, true); err != nil {
+		return nil, err
+	}
+	return decision, err
 }
 
 func (c *faultyCluster) CollectEvidence(ctx context.Context, change *pb.Change, caller string, ownItems ...bundle.Item) (*bundle.Bundle, error) {
@@ -243,32 +275,39 @@ func (c *faultyCluster) CollectEvidence(ctx context.Context, change *pb.Change, 
 }
 
 func (c *faultyCluster) Submit(ctx context.Context, request client.Request) (*verify.Decision, error) {
-	request.IdempotencyKey += c.keySuffix
-	return c.Client.Submit(ctx, request)
+	request.IdempotencyKey += c.getKeySuffix()
+	return c.runStep(pb.ClaimKind_CLAIM_KIND_UNSPECIFIED, func() (*verify.Decision, error) { return c.Client.Submit(ctx, request) })
 }
 
 func (c *faultyCluster) GetRecentByKey(ctx context.Context, key string) (*verify.Decision, error) {
-	return c.Client.GetRecentByKey(ctx, key+c.keySuffix)
+	return c.Client.GetRecentByKey(ctx, key+c.getKeySuffix())
 }
 
 func (c *faultyCluster) WaitByKey(ctx context.Context, key string) (*verify.Decision, error) {
-	return c.Client.WaitByKey(ctx, key+c.keySuffix)
+	return c.Client.WaitByKey(ctx, key+c.getKeySuffix())
 }
 
-func (c *faultyCluster) ClaimOnce(ctx context.Context, options verify.GateOptions, decision *verify.Decision) (*verify.Decision, error) {
+func (c *faultyCluster) SubmitDetached(ctx context.Context, request client.Request) (signing.Digest, error) {
+	request.IdempotencyKey += c.getKeySuffix()
+	return c.Client.SubmitDetached(ctx, request)
+}
+
+func (c *faultyCluster) ClaimExclusively(ctx context.Context, options verify.GateOptions, decision *verify.Decision, previousIndex *uint64) (*verify.Decision, error) {
 	if c.dropsClaims {
 		return nil, context.DeadlineExceeded
 	} else if c.afterClaim != nil {
 		defer c.afterClaim()
 	}
-	return c.Client.ClaimOnce(ctx, options, decision)
+	return c.runStep(pb.ClaimKind_CLAIM_KIND_ACQUIRE, func() (*verify.Decision, error) {
+		return c.Client.ClaimExclusively(ctx, options, decision, previousIndex)
+	})
 }
 
-func (c *faultyCluster) CloseClaim(ctx context.Context, claimID string, index uint64, isApplied bool, note string) (*verify.Decision, error) {
-	if c.dropsResults {
+func (c *faultyCluster) SubmitExclusiveClaim(ctx context.Context, request client.ExclusiveClaim) (*verify.Decision, error) {
+	if c.dropsResults && request.Kind != pb.ClaimKind_CLAIM_KIND_QUERY {
 		return nil, context.DeadlineExceeded
 	}
-	return c.Client.CloseClaim(ctx, claimID, index, isApplied, note)
+	return c.runStep(request.Kind, func() (*verify.Decision, error) { return c.Client.SubmitExclusiveClaim(ctx, request) })
 }
 
 // instance is a running gateway. Instances of one fixture share only the log.
@@ -289,6 +328,9 @@ func (f *fixture) startFaultyInstance(cluster *faultyCluster, editConfig func(*C
 		editConfig(&config)
 	}
 	g := require.Value(New(config, slog.New(slog.NewTextHandler(f.t.Output(), nil))))
+	if cluster.dropsResults || cluster.injectFault != nil {
+		g.pipeline.shutdownTimeout = 0
+	}
 	cluster.Client = require.Value(client.Open(f.clientConfig))
 	require.NoError(f.t, g.Connect(f.t.Context(), cluster, f.clientConfig.Client))
 	ctx, cancel := context.WithCancel(context.Background())
@@ -317,14 +359,19 @@ type response struct {
 
 var httpClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 
-// buildRequest takes "METHOD PATH" or "METHOD PATH BODY" for the server "api", and headers of the form "Name: value". The default caller is ann.
+// buildRequest takes "METHOD PATH" or "METHOD PATH BODY" for the server "api", and headers of the form "Name: value". The default caller is ann,
+// and the default idempotency key is the same for all requests. A header without a colon is removed.
 func (i *instance) buildRequest(ctx context.Context, call string, headers ...string) *http.Request {
 	parts := append(strings.SplitN(call, " ", 3), "")
 	request := require.Value(http.NewRequestWithContext(ctx, parts[0], i.baseURL+"/http/api"+parts[1], strings.NewReader(parts[2])))
 	request.Header.Set("Authorization", "Bearer "+annToken)
+	request.Header.Set("Idempotency-Key", "default")
 	for _, header := range headers {
-		name, value, _ := strings.Cut(header, ": ")
-		request.Header.Set(name, value)
+		if name, value, hasValue := strings.Cut(header, ": "); hasValue {
+			request.Header.Set(name, value)
+		} else {
+			request.Header.Del(name)
+		}
 	}
 	return request
 }

@@ -122,8 +122,11 @@ func (g *Gateway) Serve(ctx context.Context, onReady func(urls []string)) error 
 	return errors.Join(err, server.Shutdown(shutdownCtx))
 }
 
-// Close waits until the results of the forwarded calls are recorded, and stops the MCP servers.
+// Close waits until the running calls have ended and their results are recorded, and stops the MCP servers.
 func (g *Gateway) Close() {
+	g.pipeline.admission.Lock()
+	g.pipeline.isClosed = true
+	g.pipeline.admission.Unlock()
 	g.cancel()
 	g.pipeline.background.Wait()
 }

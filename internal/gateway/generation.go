@@ -33,7 +33,7 @@ type generation struct {
 
 const keyFormat = "gateway:%x:%d:%d"
 
-// getKey returns the idempotency key, which is also the claim ID.
+// getKey returns the idempotency key of the proposal.
 func (g generation) getKey() string { return fmt.Sprintf(keyFormat, g.callID, g.firstIndex, g.number) }
 
 // parseGeneration reports whether decision is about a gateway's proposal.

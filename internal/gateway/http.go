@@ -18,6 +18,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 var (
@@ -126,6 +127,9 @@ func (r *httpRoute) executeRequest(e *exchange, request *http.Request) (upstream
 	if err != nil {
 		return nil, err
 	}
+	if mapped != nil && len(e.idempotencyKeys) == 0 {
+		return nil, newAnswer(statusInvalid, "a write needs the header Idempotency-Key, with one value for all retries of the call and a new value for each new call")
+	}
 	err = e.executeCall(mapped, func(ctx context.Context) (outcome, error) {
 		outgoing, err := r.buildRequest(strings.TrimPrefix(request.URL.Path, "/"+e.server), input)
 		if err != nil {
@@ -138,9 +142,22 @@ func (r *httpRoute) executeRequest(e *exchange, request *http.Request) (upstream
 			upstream.Body.Close()
 			return outcome{}, fmt.Errorf("a proxy in front of the server returned the status %d", code)
 		}
-		return outcome{isApplied: upstream.StatusCode/100 == 2 || upstream.StatusCode == http.StatusSeeOther, note: fmt.Sprintf("HTTP status %d", upstream.StatusCode)}, nil
+		return outcome{kind: classifyStatus(upstream.StatusCode), note: fmt.Sprintf("HTTP status %d", upstream.StatusCode)}, nil
 	})
 	return upstream, err
+}
+
+// classifyStatus returns the result that an upstream status proves. A redirect or a server error can follow the effect, or precede it.
+func classifyStatus(code int) pb.ClaimKind {
+	switch {
+	case code == http.StatusOK || code == http.StatusCreated || code == http.StatusNoContent || code == http.StatusSeeOther:
+		return pb.ClaimKind_CLAIM_KIND_APPLIED
+	case code/100 == 2:
+		return pb.ClaimKind_CLAIM_KIND_STARTED
+	case http.StatusBadRequest <= code && code <= http.StatusTooManyRequests && code != http.StatusRequestTimeout:
+		return pb.ClaimKind_CLAIM_KIND_ABORTED
+	}
+	return pb.ClaimKind_CLAIM_KIND_UNSPECIFIED
 }
 
 // sendRequest omits http.Client, which fails on a Location that it cannot parse, and then quotes the server's whole URL.

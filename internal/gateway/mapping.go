@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"cel.dev/cel-go/cel"
@@ -33,6 +34,12 @@ type call struct {
 	omittedArguments []byte
 	// idempotencyKey is the caller's own, or empty. With it, a repetition of a completed call is a retry too.
 	idempotencyKey string
+	// repetitionDelay after its result, an equal call without idempotencyKey is a new change.
+	repetitionDelay time.Duration
+	// effectTimeout, unless it is 0, is the time after the request's arrival in which the change can take effect without the gateway.
+	effectTimeout time.Duration
+	// isIdempotent lets an equal call pass under the same authorization within effectTimeout.
+	isIdempotent bool
 }
 
 // buildCall returns the call of the given content, to which it adds digestMember. target names the server and the tool.

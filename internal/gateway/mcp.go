@@ -10,6 +10,7 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"github.com/pilgrim-cloud/declog/internal/version"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // The members of _meta in requests and results.
@@ -18,6 +19,7 @@ const (
 	metaStatus         = "declog/status"
 	metaEntry          = "declog/entry"
 	metaProposalKey    = "declog/proposal_key"
+	metaClaimID        = "declog/claim_id"
 )
 
 const mcpInstructions = `A decision log must authorize each call that changes something. An error that starts with "declog: pending" means that nothing ` +
@@ -91,6 +93,9 @@ func answerToolCall(e *exchange, upstream *mcpUpstream, parameters *mcp.CallTool
 		if answer.ProposalKey != "" {
 			meta[metaProposalKey] = answer.ProposalKey
 		}
+		if answer.ClaimID != "" {
+			meta[metaClaimID] = answer.ClaimID
+		}
 		return &mcp.CallToolResult{Meta: meta, IsError: true, Content: []mcp.Content{&mcp.TextContent{Text: upstream.paths.maskAnswer(answer).Error()}}}, nil
 	}
 	if upstream.paths.maskToolErrors(response); response.protocolError != nil {
@@ -130,19 +135,30 @@ func executeToolCall(e *exchange, upstream *mcpUpstream, parameters *mcp.CallToo
 	}
 	waitCtx, cancel := e.startWait()
 	defer cancel()
-	if mapped != nil { // A server that is down must not use up an approval.
+	if mapped != nil { // A server that is down costs no proposal.
+		mapped.repetitionDelay = keylessRetryWindow
 		if err := upstream.checkServer(waitCtx); err != nil {
 			return response, err
 		}
 	}
 	err = e.executeCall(mapped, func(ctx context.Context) (_ outcome, err error) {
-		switch response, err = upstream.callTool(ctx, tool.name, input); {
-		case err != nil:
+		if response, err = upstream.callTool(ctx, tool.name, input); err != nil {
 			return outcome{}, err
-		case response.protocolError != nil || response.result.IsError:
-			return outcome{note: "the tool returned an error"}, nil
 		}
-		return outcome{isApplied: true, note: "the tool returned a result"}, nil
+		return classifyToolResponse(response), nil
 	})
 	return response, err
+}
+
+// classifyToolResponse returns the result that response proves. A tool can fail after its effect.
+func classifyToolResponse(response toolResponse) outcome {
+	switch failure := response.protocolError; {
+	case failure == nil && response.result.IsError:
+		return outcome{kind: pb.ClaimKind_CLAIM_KIND_ENDED, note: "the tool returned an error"}
+	case failure == nil:
+		return outcome{kind: pb.ClaimKind_CLAIM_KIND_APPLIED, note: "the tool returned a result"}
+	case failure.Code == jsonrpc.CodeInvalidRequest || failure.Code == jsonrpc.CodeMethodNotFound || failure.Code == jsonrpc.CodeInvalidParams:
+		return outcome{kind: pb.ClaimKind_CLAIM_KIND_ABORTED, note: "the server rejected the call"}
+	}
+	return outcome{note: "the server's JSON-RPC error"}
 }

@@ -1,10 +1,15 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/tidwall/gjson"
+
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -12,10 +17,8 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// errObserved means that the request is forwarded without an authorization, because operators have put its domain under observation.
+// errObserved means that the request claims its call without an authorization, because operators have put its domain under observation.
 var errObserved = errors.New("domain is observed")
-
-const observedRetryMessage = "an earlier request with this idempotency key may have been executed while its domain was observed, so the call is not forwarded again"
 
 // matchDomain returns an empty domain if the change belongs to none.
 func matchDomain(log *genesis.Log, change *pb.Change) *genesis.Domain {
@@ -67,14 +70,25 @@ func (e *exchange) submitObservation(ctx context.Context, g generation) error {
 	return e.checkObserved(ctx) // A profile may have preceded the proposal.
 }
 
-// answerObservation never returns nil. An observation has no claim, so the log does not show whether its call was forwarded.
+// answerObservation never returns nil. Each execution has an observation of its own.
 func (e *exchange) answerObservation(ctx context.Context, observation *verify.Decision) error {
-	if e.hasSubmitted(observation) {
-		if err := e.checkObserved(ctx); err != nil {
-			return err
-		}
-	} else if e.call.idempotencyKey != "" {
-		return newEntryAnswer(statusUnknown, observation, observedRetryMessage)
+	isOwn := e.hasSubmitted(observation)
+	if !isOwn && e.previous != nil && !isUnexecutedResult(e.previous) {
+		return errEnded
 	}
-	return errEnded
+	if !isOwn && e.previous == nil { // Release 0.4 forwarded without a claim, and its evidence names no claim ID.
+		evidence, err := e.cluster.GetBundle(ctx, observation)
+		if err != nil && !errors.Is(err, client.ErrRedacted) {
+			return fmt.Errorf("read the evidence of observation %d: %w", observation.Index, err)
+		}
+		hasClaimID := err == nil && slices.ContainsFunc(evidence.ListItems(), func(item bundle.Item) bool {
+			return item.Name == callItemName && gjson.GetBytes(item.Content, "claim_id").Exists()
+		})
+		if !hasClaimID && e.call.idempotencyKey == "" {
+			return errEnded
+		} else if !hasClaimID {
+			return newEntryAnswer(statusUnknown, observation, "an earlier request with this idempotency key may have been executed without a claim, so the call is not forwarded again")
+		}
+	}
+	return cmp.Or(e.checkObserved(ctx), errEnded)
 }

@@ -27,19 +27,22 @@ func TestCallsPassOnlyWhileOperatorsObserveTheDomain(t *testing.T) {
 	applyOperation(start)
 	gateway.requireStatus(statusForwarded, unapprovedCall) // This instance has cached the previous configuration.
 	gateway = f.startInstance()
-	gateway.requireStatus(statusForwarded, unapprovedCall)
+	gateway.requireStatus(statusForwarded, unapprovedCall, "Idempotency-Key: second")
 	restriction := f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
 		return state.DraftRestriction("legal hold", "", f.prefix+"/*", nil, time.Now())
 	})
 	requireEqual(t, gateway.requireStatus(statusRefused, unapprovedCall, "Idempotency-Key: 1").entry, restriction.Index)
+	f.startInstance().requireStatus(statusCompleted, unapprovedCall)
 	f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
 		return state.DraftRestrictionRelease("end of the hold", "", restriction.Index)
 	})
 	gateway.requireStatus(statusForwarded, unapprovedCall, "Idempotency-Key: 1")
-	f.startInstance().requireStatus(statusUnknown, unapprovedCall, "Idempotency-Key: 1")
+	f.startInstance().requireStatus(statusCompleted, unapprovedCall, "Idempotency-Key: 1")
 	for _, decision := range f.requireCounts(4, 3)[1:] {
 		requireEqual(t, decision.Outcome, pb.Outcome_OUTCOME_OBSERVED)
 	}
+
+	f.startFaultyInstance(&faultyCluster{keySuffix: ":later"}, nil).requireStatus(statusCompleted, unapprovedCall, "Idempotency-Key: 1")
 
 	statuses, instances := make(chan status), []*instance{gateway, f.startInstance()}
 	const requestCount = 8
@@ -54,21 +57,21 @@ func TestCallsPassOnlyWhileOperatorsObserveTheDomain(t *testing.T) {
 		counts[<-statuses]++
 	}
 	requireEqual(t, counts[statusForwarded], 1)
-	requireEqual(t, counts[statusUnknown], requestCount-1)
+	requireEqual(t, counts[statusCompleted], requestCount-1)
 
 	suspension := f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
 		return state.DraftSuspension("", domains.ToolCall)
 	})
-	requireText(t, gateway.requireStatus(statusPending, unapprovedCall).body, "suspended")
+	requireText(t, gateway.requireStatus(statusPending, unapprovedCall, "Idempotency-Key: suspended").body, "suspended")
 	applyOperation(&pb.Operation{Body: &pb.Operation_Resume{Resume: &pb.SuspensionRecord{Domain: domains.ToolCall, EntryIndex: suspension.Index}}})
-	gateway.requireStatus(statusForwarded, unapprovedCall)
+	gateway.requireStatus(statusForwarded, unapprovedCall, "Idempotency-Key: suspended")
 
 	applyOperation(&pb.Operation{Body: &pb.Operation_EndObservation{EndObservation: domains.ToolCall}})
 	requireText(t, gateway.requireStatus(statusPending, "PUT /files/other {}").body, "uncalibrated")
 	applyOperation(start)
 	applyOperation(&pb.Operation{Body: &pb.Operation_InstallProfile{InstallProfile: deployment.Log.FindDomain(domains.ToolCall).Rule.Profile}})
-	gateway.requireStatus(statusRefused, unapprovedCall)
-	gateway.requireStatus(statusUnknown, unapprovedCall, "Idempotency-Key: 1")
+	gateway.requireStatus(statusRefused, unapprovedCall, "Idempotency-Key: enforced")
+	gateway.requireStatus(statusCompleted, unapprovedCall, "Idempotency-Key: 1")
 	requireEqual(t, len(f.listForwarded()), 5)
 }
 
@@ -84,7 +87,7 @@ func TestRetryOfAForwardedCallIsNotPendingWhileItsObservationIs(t *testing.T) {
 	first, second := f.startInstance(), f.startInstance()
 	first.requireStatus(statusForwarded, approvedCall, "Idempotency-Key: 1")
 	for _, gateway := range []*instance{first, second} {
-		gateway.requireStatus(statusUnknown, approvedCall, "Idempotency-Key: 1", "Prefer: wait=2")
+		gateway.requireStatus(statusCompleted, approvedCall, "Idempotency-Key: 1", "Prefer: wait=2")
 	}
 	requireEqual(t, len(f.listForwarded()), 1)
 }

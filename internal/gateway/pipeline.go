@@ -26,12 +26,13 @@ type Cluster interface {
 	CollectEvidence(ctx context.Context, change *pb.Change, caller string, ownItems ...bundle.Item) (*bundle.Bundle, error)
 	Submit(ctx context.Context, request client.Request) (*verify.Decision, error)
 	SubmitDetached(ctx context.Context, request client.Request) (signing.Digest, error)
-	ClaimOnce(ctx context.Context, options verify.GateOptions, decision *verify.Decision) (*verify.Decision, error)
-	CloseClaim(ctx context.Context, claimID string, index uint64, isApplied bool, note string) (*verify.Decision, error)
+	ClaimExclusively(ctx context.Context, options verify.GateOptions, decision *verify.Decision, previousIndex *uint64) (*verify.Decision, error)
+	SubmitExclusiveClaim(ctx context.Context, request client.ExclusiveClaim) (*verify.Decision, error)
 
 	GetRecentByKey(ctx context.Context, key string) (*verify.Decision, error)
 	WaitByKey(ctx context.Context, key string) (*verify.Decision, error)
 	GetByIndex(ctx context.Context, index uint64) (*verify.Decision, error)
+	WaitByIndex(ctx context.Context, index uint64) (*verify.Decision, error)
 	FollowEscalation(ctx context.Context, decision *verify.Decision) (*verify.Decision, error)
 	GetClaimState(ctx context.Context, claimID string, index uint64) (*verify.Decision, error)
 	GetManifest(ctx context.Context, decision *verify.Decision) (*pb.Manifest, error)
@@ -55,13 +56,16 @@ type pipeline struct {
 	// lifetime ends when the gateway closes, which then waits for background.
 	lifetime   context.Context
 	background sync.WaitGroup
+	// shutdownTimeout is how long a closing gateway still tries to record a result.
+	shutdownTimeout time.Duration
+	// admission is read-locked by each admitted request until its answer. A handler can outlast its HTTP/2 connection, for which alone the server waits.
+	admission sync.RWMutex
+	isClosed  bool
 
 	// generations has the latest generation that this instance has seen of a call.
 	generations *lru.Cache[callID, generation]
 	// escalations has the index of a call's latest escalation, which can outlast its idempotency key.
 	escalations *lru.Cache[callID, uint64]
-	// results has the recordings of this instance, by the index of the authorization.
-	results *lru.Cache[uint64, *task[*result]]
 	// refusedFacts has the result of hashFacts by the index of a refusal.
 	refusedFacts *lru.Cache[uint64, signing.Digest]
 
@@ -72,17 +76,9 @@ type pipeline struct {
 func newPipeline(lifetime context.Context, config *Config, logger *slog.Logger) *pipeline {
 	return &pipeline{
 		allowsSimulation: config.AllowSimulation, limiter: &limiter{limits: config.Limits, usages: map[string]*usage{}},
-		metrics: newMetrics(), logger: logger, lifetime: lifetime,
+		metrics: newMetrics(), logger: logger, lifetime: lifetime, shutdownTimeout: 2 * time.Minute,
 		generations: newCache[callID, generation](cachedCallCount), escalations: newCache[callID, uint64](cachedEscalationCount),
-		results: newCache[uint64, *task[*result]](cachedCallCount), refusedFacts: newCache[uint64, signing.Digest](cachedCallCount),
-		submissions: map[generation]*task[*verify.Decision]{},
+		refusedFacts: newCache[uint64, signing.Digest](cachedCallCount),
+		submissions:  map[generation]*task[*verify.Decision]{},
 	}
-}
-
-func getAge(decision *verify.Decision) time.Duration {
-	return time.Since(time.UnixMilli(decision.Entry.GetLedgerTimeMs()))
-}
-
-func isInCooldown(decision *verify.Decision) bool {
-	return getAge(decision).Milliseconds() < decision.Configuration.Parameters.GetCooldownMs()
 }

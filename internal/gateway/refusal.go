@@ -32,7 +32,7 @@ func (e *exchange) answerRefusal(ctx context.Context, refusal *verify.Decision) 
 }
 
 func (e *exchange) isRefusalCurrent(ctx context.Context, refusal *verify.Decision) (bool, error) {
-	if !isInCooldown(refusal) {
+	if !e.isInCooldown(refusal) {
 		return false, nil
 	}
 	facts, isCached := e.refusedFacts.Get(refusal.Index)

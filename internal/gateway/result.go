@@ -4,96 +4,81 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/client"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// Other instances read these parts of a result's note.
-const (
-	unforwardedNote  = "not forwarded"
-	repeatableMarker = "; repeatable from "
-)
+const maxRecordDelay = 10 * time.Second
 
-// lostResponseWindow is how long an equal call counts as a retry if the caller disconnected before the response.
-const lostResponseWindow = 5 * time.Minute
-
-var errNoResult = errors.New("claim has no result")
-
-// result is the entry that closed a claim.
-type result struct {
-	index                  uint64
-	isApplied, isForwarded bool
-	// repeatableAt is the time before which the caller cannot have seen the response. An equal call that arrived earlier is a retry.
-	repeatableAt time.Time
+// outcome is the result of a forwarded call.
+type outcome struct {
+	// kind is that of the result. It is unspecified if the effect may still begin, and the claim then stays open.
+	kind pb.ClaimKind
+	// note enters the log, so it quotes nothing that the upstream server has sent.
+	note string
 }
 
-func parseResult(entry *verify.Decision) *result {
-	r := &result{index: entry.Index, isApplied: entry.Outcome == pb.Outcome_OUTCOME_APPLIED}
-	_, timestamp, hasMarker := strings.Cut(entry.GetClaim().GetNote(), repeatableMarker)
-	r.isForwarded = hasMarker || r.isApplied
-	var err error
-	if r.repeatableAt, err = time.Parse(time.RFC3339Nano, timestamp); err != nil { // An operator has recorded it.
-		r.repeatableAt = time.UnixMilli(entry.Entry.GetLedgerTimeMs()).Add(lostResponseWindow)
-	}
-	return r
+func buildResult(grant *verify.Decision, result outcome) client.ExclusiveClaim {
+	claim := grant.GetClaim()
+	return client.ExclusiveClaim{Kind: result.kind, ClaimID: claim.GetClaimId(), EntryIndexes: claim.GetEntryIndexes(), PreviousIndex: new(grant.Index), Note: result.note}
 }
 
-func (r *result) describeOutcome() string {
-	if r.isApplied {
-		return fmt.Sprintf("entry %d records it as applied", r.index)
+// recordUnforwarded takes the entry that grant follows, or nil. If that is a grant too, its call was forwarded.
+func (e *exchange) recordUnforwarded(grant, previous *verify.Decision) {
+	if previous != nil && previous.GetClaim().GetKind() == pb.ClaimKind_CLAIM_KIND_ACQUIRE {
+		e.recordOutcome(grant, outcome{kind: pb.ClaimKind_CLAIM_KIND_ENDED, note: "forwarded by an earlier request"})
+	} else {
+		e.recordOutcome(grant, outcome{kind: pb.ClaimKind_CLAIM_KIND_UNSENT, note: "not forwarded"})
 	}
-	return fmt.Sprintf("entry %d records it as failed", r.index)
 }
 
-// findResult returns client.ErrNotFound if authorization is unclaimed, and errNoResult if its claim is open.
-func (e *exchange) findResult(ctx context.Context, authorization *verify.Decision) (*result, error) {
-	if recording, isOwn := e.results.Get(authorization.Index); isOwn {
-		if own, err := recording.waitForValue(ctx); err == nil {
-			return own, nil
-		}
+// recordOutcome records in the background, so that the response does not wait for another entry.
+func (e *exchange) recordOutcome(grant *verify.Decision, result outcome) {
+	switch {
+	case result.kind == pb.ClaimKind_CLAIM_KIND_UNSPECIFIED:
+		e.reportUnrecorded(grant, fmt.Errorf("%s proves neither a success nor a failure", result.note))
+	case result.kind != pb.ClaimKind_CLAIM_KIND_UNSENT && e.call.effectTimeout > 0:
+		e.background.Go(func() { // This wait does not count against the caller's limit.
+			time.Sleep(time.Until(e.arrivedAt.Add(e.call.effectTimeout)))
+			e.submitResult(grant, result)
+		})
+	default:
+		e.tasks.Go(func() { e.submitResult(grant, result) })
 	}
-	entry, err := e.cluster.GetClaimState(ctx, getClaimID(authorization), authorization.Index)
-	if err == nil && entry.GetClaim().GetKind() == pb.ClaimKind_CLAIM_KIND_FAILED { // "declog record --failed" leaves the claim open.
-		entry, err = e.cluster.CloseClaim(ctx, getClaimID(authorization), authorization.Index, false, fmt.Sprintf("entry %d records the failure", entry.Index))
+}
+
+// submitResult tries for as long as the gateway runs, because only this process knows the result.
+func (e *exchange) submitResult(grant *verify.Decision, result outcome) {
+	ctx, cancel := e.outlastShutdown()
+	defer cancel()
+	answer, err := e.cluster.SubmitExclusiveClaim(ctx, buildResult(grant, result))
+	for delay := firstPollDelay; err != nil && waitForDelay(ctx, delay); delay = min(2*delay, maxRecordDelay) {
+		answer, err = e.cluster.SubmitExclusiveClaim(ctx, buildResult(grant, result))
 	}
 	if err != nil {
-		return nil, err
-	} else if entry.Outcome == pb.Outcome_OUTCOME_CLAIMED {
-		return nil, errNoResult
+		e.reportUnrecorded(grant, fmt.Errorf("record %v with the note %q: %w", result.kind, result.note, err))
+	} else if err := answer.CheckAccepted(); errors.Is(err, verify.ErrNotClaimed) && e.call.effectTimeout == 0 {
+		e.logger.Warn("claim already has a result", "claim_id", grant.GetClaim().GetClaimId(), "kind", result.kind, "note", result.note, "error", err)
 	}
-	return parseResult(entry), nil
 }
 
-func (e *exchange) recordUnforwarded(authorization *verify.Decision) {
-	e.recordOutcome(authorization, outcome{note: unforwardedNote})
-}
-
-func (e *exchange) recordForwarded(authorization *verify.Decision, forwarded outcome, isCallerConnected bool) {
-	repeatableAt := time.Now()
-	if !isCallerConnected {
-		repeatableAt = repeatableAt.Add(lostResponseWindow)
+// outlastShutdown returns a context that ends shutdownTimeout after the gateway's lifetime.
+func (p *pipeline) outlastShutdown() (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(context.Background())
+	stop := context.AfterFunc(p.lifetime, func() {
+		waitForDelay(ctx, p.shutdownTimeout)
+		cancel()
+	})
+	return ctx, func() {
+		stop()
+		cancel()
 	}
-	forwarded.note += repeatableMarker + repeatableAt.UTC().Format(time.RFC3339Nano)
-	e.recordOutcome(authorization, forwarded)
 }
 
-// recordOutcome closes the claim in the background, so that the response does not wait for another entry.
-func (e *exchange) recordOutcome(authorization *verify.Decision, final outcome) {
-	e.results.Add(authorization.Index, startTask(context.Background(), &e.tasks, claimTimeout, func(ctx context.Context) (*result, error) {
-		time.Sleep(final.settleTime)
-		entry, err := e.cluster.CloseClaim(ctx, getClaimID(authorization), authorization.Index, final.isApplied, final.note)
-		if err != nil {
-			e.reportUnrecorded(authorization, fmt.Errorf("record applied=%t with the note %q: %w", final.isApplied, final.note, err))
-			return nil, err
-		}
-		return parseResult(entry), nil
-	}))
-}
-
-func (p *pipeline) reportUnrecorded(authorization *verify.Decision, cause error) {
+func (p *pipeline) reportUnrecorded(grant *verify.Decision, cause error) {
 	p.metrics.unrecordedResults.Inc()
-	p.logger.Error("claim has no result; check the upstream server, then run declog record", "entry", authorization.Index, "claim_id", getClaimID(authorization), "error", cause)
+	p.logger.Error("claim has no result; check the upstream server, then run declog record", "grant_entry", grant.Index, "claim_id", grant.GetClaim().GetClaimId(), "error", cause)
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -11,7 +12,6 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -24,12 +24,12 @@ const (
 	escalatedCall = `POST /migrations/orders`
 )
 
-func TestRepetitionOfACompletedCallIsANewChange(t *testing.T) {
+func TestRepetitionWithANewKeyIsANewChange(t *testing.T) {
 	f := newFixture(t)
 	first, second := f.startInstance(), f.startInstance()
 	targets := []*instance{first, first, first, first, first, first, second, first, second, f.startInstance()}
-	for _, target := range targets {
-		target.requireStatus(statusForwarded, approvedCall)
+	for number, target := range targets {
+		f.waitForResult(target.requireStatus(statusForwarded, approvedCall, fmt.Sprint("Idempotency-Key: ", number)).entry)
 	}
 	for _, decision := range f.requireCounts(len(targets), len(targets)) {
 		requireEqual(t, decision.GetProposal().GetCaller(), "ann")
@@ -76,15 +76,14 @@ func TestEscalatedCallPassesOnceAfterItsApproval(t *testing.T) {
 	var retries sync.WaitGroup
 	for index := range 12 {
 		retries.Go(func() {
-			// A request that arrives after the response is a repetition, and escalates again.
 			received := require.Value(instances[index%3].sendRequest(t.Context(), escalatedCall))
-			if isRetry := received.status == statusForwarded || received.status == statusCompleted; isRetry != (received.entry == approval) || !isRetry && received.status != statusPending {
+			if received.status != statusForwarded && received.status != statusCompleted || received.entry != approval {
 				t.Errorf("retry has the status %q and the entry %d after the approval %d: %s", received.status, received.entry, approval, received.body)
 			}
 		})
 	}
 	retries.Wait()
-	instances[2].requireStatus(statusPending, escalatedCall)
+	instances[2].requireStatus(statusPending, escalatedCall, "Idempotency-Key: new")
 	f.requireCounts(2, 1)
 }
 
@@ -137,10 +136,12 @@ func TestCrashBeforeTheRecordNeverForwardsTwice(t *testing.T) {
 			crashed, survivor := f.startFaultyInstance(&faultyCluster{dropsResults: true}, nil), f.startInstance()
 			entry := crashed.requireStatus(statusForwarded, approvedCall).entry
 			commit := f.requireCounts(1, 1)[0]
-			claimID := getClaimID(commit)
+			claimID := f.findLastClaim(entry).GetClaim().GetClaimId()
 			if _, err := f.admin.ClaimOnce(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: claimID}, commit); !errors.Is(err, verify.ErrClaimed) {
 				t.Fatalf("the second claim has the error %v", err)
 			}
+			_, err := f.admin.ClaimExclusively(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: claimID}, commit, nil)
+			require.ErrorIs(t, err, verify.ErrClaimed)
 			for _, target := range []*instance{survivor, crashed} {
 				requireEqual(t, target.requireStatusAfterWait(statusUnknown, claimID, approvedCall).entry, entry)
 			}
@@ -168,19 +169,6 @@ func TestRetryDoesNotUseACommitThatNewerFactsContradict(t *testing.T) {
 	f.startAttestor("other")
 	requireText(t, f.startInstance().requireStatus(statusRefused, approvedCall).body, "owner_approval")
 	f.requireCounts(2, 0)
-}
-
-func TestEvidenceWithoutSingleUseIsNotSubmitted(t *testing.T) {
-	f := newFixture(t)
-	gateway := f.startFaultyInstance(&faultyCluster{editEvidence: func(evidence *bundle.Bundle) {
-		for _, item := range evidence.Manifest.GetItems() {
-			if item.GetAttestation() != nil {
-				item.Attestation.SingleUse = false
-			}
-		}
-	}}, nil)
-	requireText(t, gateway.requireStatus(statusUnavailable, approvedCall).body, "single_use")
-	f.requireCounts(0, 0)
 }
 
 func TestCallWithFactsButNoApprovalIsRefused(t *testing.T) {
@@ -215,17 +203,18 @@ func TestLostUpstreamResponseLeavesTheCallUnknown(t *testing.T) {
 	}
 }
 
-func TestUpstreamErrorIsRecordedAsAFinalFailure(t *testing.T) {
+func TestUpstreamRejectionIsRecordedAsAFinalFailure(t *testing.T) {
 	f := newFixture(t)
 	f.onUpstreamRequest = func(response http.ResponseWriter, _ *http.Request) {
-		http.Error(response, "disk is full", http.StatusInsufficientStorage)
+		http.Error(response, "file is locked", http.StatusLocked)
 	}
 	failure := f.startInstance().requireStatus(statusForwarded, approvedCall)
-	requireEqual(t, failure.code, http.StatusInsufficientStorage)
+	requireEqual(t, failure.code, http.StatusLocked)
 	requireEqual(t, f.waitForResult(failure.entry).Outcome, pb.Outcome_OUTCOME_FAILED)
-	f.startInstance().requireStatus(statusForwarded, approvedCall)
+	requireText(t, f.startInstance().requireStatus(statusCompleted, approvedCall).body, "as failed")
+	f.startInstance().requireStatus(statusForwarded, approvedCall, "Idempotency-Key: new")
 	aborted := f.requireCounts(2, 2)[0]
-	_, err := f.admin.ClaimChanges(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: getClaimID(aborted)}, aborted)
+	_, err := f.admin.ClaimChanges(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: f.findLastClaim(aborted.Index).GetClaim().GetClaimId()}, aborted)
 	require.ErrorContains(t, err, "records the claim as aborted")
 }
 
@@ -238,7 +227,7 @@ func TestUnreachableUpstreamDoesNotBlockTheRetry(t *testing.T) {
 	})
 	disconnected.requireStatus(statusUnavailable, approvedCall, "Idempotency-Key: run-1")
 	f.startInstance().requireStatus(statusForwarded, approvedCall, "Idempotency-Key: run-1")
-	f.requireCounts(2, 1)
+	f.requireCounts(1, 1)
 }
 
 func TestClaimThatIsGrantedAfterItsRequestEndedIsClosed(t *testing.T) {
@@ -247,12 +236,13 @@ func TestClaimThatIsGrantedAfterItsRequestEndedIsClosed(t *testing.T) {
 	var gateway *instance
 	gateway = f.startFaultyInstance(&faultyCluster{afterClaim: func() {
 		disconnect()
-		f.waitUntil(func() bool { return strings.Contains(gateway.readMetrics(), `status="pending"`) })
+		f.waitUntil(func() bool { return strings.Contains(gateway.readMetrics(), `declog_gateway_calls_total{`) })
 	}}, nil)
 	_, err := gateway.sendRequest(ctx, approvedCall)
 	require.ErrorIs(t, err, context.Canceled)
+	requireEqual(t, f.waitForResult(f.requireCounts(1, 0)[0].Index).GetClaim().GetKind(), pb.ClaimKind_CLAIM_KIND_UNSENT)
 	f.startInstance().requireStatus(statusForwarded, approvedCall)
-	requireEqual(t, f.waitForResult(f.requireCounts(2, 1)[0].Index).GetClaim().GetNote(), unforwardedNote)
+	f.requireCounts(1, 1)
 }
 
 func TestRetryAfterALostResponseIsNotForwarded(t *testing.T) {
@@ -307,8 +297,7 @@ func TestShutdownRecordsTheResultsOfForwardedCalls(t *testing.T) {
 	gateway := f.startInstance()
 	entry := gateway.requireStatus(statusForwarded, approvedCall).entry
 	gateway.stop()
-	claimID := getClaimID(require.Value(f.admin.WaitByIndex(t.Context(), entry)))
-	requireEqual(t, require.Value(gateway.gateway.pipeline.cluster.GetClaimState(t.Context(), claimID, entry)).Outcome, pb.Outcome_OUTCOME_APPLIED)
+	requireEqual(t, f.findLastClaim(entry).Outcome, pb.Outcome_OUTCOME_APPLIED)
 }
 
 func TestNothingIsForwardedWithoutTheAttestorOrTheLog(t *testing.T) {

@@ -6,27 +6,27 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/pilgrim-cloud/declog/attestor"
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/justification"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // submissionTimeout exceeds the default decision deadline. A stored proposal is decided even without its submitter.
 const submissionTimeout = 3 * time.Minute
 
+// callItemName is the gateway's own evidence item.
+const callItemName = "call.json"
+
 // decideGeneration submits g. If another request has used its key, it returns the latest decision of the series.
 func (e *exchange) decideGeneration(ctx context.Context, g generation) (*verify.Decision, error) {
 	if err := e.collectEvidence(ctx); err != nil {
 		return nil, err
 	}
+	e.isStateCurrent, e.proposalKey = false, g.getKey()
 	defer e.times.addTimeSince(stepSubmission, time.Now())
 	isObserved, err := e.isRecentlyObserved(ctx)
 	if isObserved {
@@ -36,17 +36,19 @@ func (e *exchange) decideGeneration(ctx context.Context, g generation) (*verify.
 		return nil, err
 	}
 	decision, err := e.startSubmission(g).waitForValue(ctx)
-	isKeyUsed := errors.Is(err, client.ErrKeyConflict)
-	if isKeyUsed {
+	if errors.Is(err, client.ErrKeyConflict) {
+		if isObserved { // Its call may be executed long before its decision.
+			if _, err := e.checkExecution(ctx, nil); err != nil {
+				return nil, err
+			}
+		}
 		if decision, err = e.cluster.WaitByKey(ctx, g.getKey()); err == nil {
 			decision, err = e.findLatest(ctx, decision)
 		}
+		e.isStateCurrent = false
 	}
 	if err != nil && (ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded)) {
 		undecided := newAnswer(statusPending, "the validators have not decided yet, and this request executed nothing; repeat the same call later")
-		if isKeyUsed && isObserved && e.call.idempotencyKey != "" {
-			undecided = newAnswer(statusUnknown, observedRetryMessage)
-		}
 		undecided.ProposalKey = g.getKey()
 		return nil, undecided
 	}
@@ -79,14 +81,15 @@ func (e *exchange) collectEvidence(ctx context.Context) error {
 	if e.evidence != nil {
 		return nil
 	}
+	e.isStateCurrent = false
 	// The request ID makes each proposal unique, so that Submit never returns the decision of an evicted series.
 	var requestID [16]byte
 	rand.Read(requestID[:])
-	record, err := json.Marshal(map[string]string{"caller": e.call.caller.name, "server": e.server, "request_id": hex.EncodeToString(requestID[:])}, json.Deterministic(true))
+	record, err := json.Marshal(map[string]string{"caller": e.call.caller.name, "server": e.server, "request_id": hex.EncodeToString(requestID[:]), "claim_id": e.call.getClaimID()}, json.Deterministic(true))
 	if err != nil {
 		return fmt.Errorf("%w: %w", client.ErrInvalid, err)
 	}
-	ownItems := []bundle.Item{{Name: "call.json", Kind: "call", Content: record}}
+	ownItems := []bundle.Item{{Name: callItemName, Kind: "call", Content: record}}
 	if e.call.omittedArguments != nil {
 		ownItems = append(ownItems, bundle.Item{Name: "call-arguments.json", Kind: "call-arguments", Content: e.call.omittedArguments})
 	}
@@ -95,27 +98,6 @@ func (e *exchange) collectEvidence(ctx context.Context) error {
 	if err != nil {
 		return newAnswer(statusUnavailable, "collect evidence: %v", err)
 	}
-	if items := evidence.Manifest.GetItems(); len(items) > len(ownItems) && !slices.ContainsFunc(items, func(item *pb.Item) bool { return item.GetAttestation().GetSingleUse() }) {
-		if err := e.checkLacksApproval(ctx, items); err != nil {
-			return err
-		}
-	}
 	e.evidence = evidence
 	return nil
-}
-
-// checkLacksApproval accepts evidence without a single-use attestation if the policy requires a single-use kind that items lack.
-// Such a proposal cannot commit, and its refusal tells the caller what is missing.
-func (e *exchange) checkLacksApproval(ctx context.Context, items []*pb.Item) error {
-	log, err := e.cluster.GetRecentConfiguration(ctx)
-	if err != nil {
-		return fmt.Errorf("read the log's configuration: %w", err)
-	}
-	change, _ := justification.ParseChange(e.call.change) // CollectEvidence has parsed it.
-	for _, obligation := range attestor.ListObligations(log, change) {
-		if obligation.GetSingleUse() && !slices.ContainsFunc(items, func(item *pb.Item) bool { return item.GetKind() == obligation.GetItemKind() }) {
-			return nil
-		}
-	}
-	return errors.New("no collected attestation has single_use, without which the log could authorize a retry of an executed call")
 }

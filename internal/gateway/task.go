@@ -2,9 +2,14 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"math"
 	"sync"
 	"time"
 )
+
+// noTimeout is for a task that ends by itself.
+const noTimeout = time.Duration(math.MaxInt64)
 
 // task is work that can outlast the request that started it.
 type task[T any] struct {
@@ -31,6 +36,16 @@ func (t *task[T]) waitForValue(ctx context.Context) (value T, _ error) {
 		return t.value, t.err
 	case <-ctx.Done():
 		return value, ctx.Err()
+	}
+}
+
+// getValue does not wait.
+func (t *task[T]) getValue() (value T, _ error) {
+	select {
+	case <-t.done:
+		return t.value, t.err
+	default:
+		return value, errors.New("the task is still running")
 	}
 }
 

@@ -13,19 +13,23 @@ import (
 
 	admissionv1 "k8s.io/api/admission/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const (
 	// maxReviewBytes holds two objects of the API server's limit of 3 MiB.
 	maxReviewBytes = 7 << 20
-	// admissionSettleTime lets the API server store an admitted change before its result outdates the evidence of other changes.
-	admissionSettleTime = time.Second
+	// defaultRequestTimeoutSeconds is that of kube-apiserver.
+	defaultRequestTimeoutSeconds = 60
 )
 
 // webhook is the adapter for the validating admission webhook of one Kubernetes cluster.
 type webhook struct {
 	cluster   string
 	apiServer string
+	// requestTimeout after an admission, the API server can no longer store its change.
+	requestTimeout time.Duration
 }
 
 func (g *Gateway) addWebhook(name string, config KubernetesConfig) error {
@@ -34,7 +38,11 @@ func (g *Gateway) addWebhook(name string, config KubernetesConfig) error {
 	if _, isToken := g.config.Tokens[config.APIServer]; !isToken && (!hasIssuer || !isIssuer) {
 		return fmt.Errorf("api_server is %q, expected the NAME of a table [tokens.NAME], or NAME:SUBJECT for a table [issuers.NAME]", config.APIServer)
 	}
-	g.addRoute("kubernetes/"+name, "", &webhook{cluster: name, apiServer: config.APIServer})
+	timeoutSeconds := cmp.Or(config.RequestTimeoutSeconds, defaultRequestTimeoutSeconds)
+	if !(timeoutSeconds > 0 && timeoutSeconds <= maxTimeoutSeconds) {
+		return fmt.Errorf("request_timeout_seconds is %v, expected more than 0 and at most %d", timeoutSeconds, maxTimeoutSeconds)
+	}
+	g.addRoute("kubernetes/"+name, "", &webhook{cluster: name, apiServer: config.APIServer, requestTimeout: convertSeconds(timeoutSeconds)})
 	return nil
 }
 
@@ -99,11 +107,10 @@ func (w *webhook) admitRequest(e *exchange, request *admissionv1.AdmissionReques
 		if isStep, err := e.admitLaterStep(newReview(w.cluster, request), mapped); isStep || err != nil {
 			return err
 		}
+		// A deletion names its object's UID, so a second admission of it can have no further effect.
+		mapped.effectTimeout, mapped.isIdempotent = w.requestTimeout, request.Operation == admissionv1.Delete && len(request.OldObject.Raw) > 0
 	}
 	return e.executeCall(mapped, func(context.Context) (outcome, error) {
-		if err := e.connection.Err(); err != nil {
-			return outcome{}, fmt.Errorf("%w: %w", errNotSent, err)
-		}
-		return outcome{isApplied: true, note: "admitted", settleTime: admissionSettleTime}, nil
+		return outcome{kind: pb.ClaimKind_CLAIM_KIND_ENDED, note: "admitted"}, nil
 	})
 }

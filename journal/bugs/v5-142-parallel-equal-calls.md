@@ -6,6 +6,8 @@
 
 **Cause.** `internal/gateway/escalation.go` takes the end of the cooldown for the end of that cause.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** The cause also ends with a commit of the same change since the escalation's admission. Each new proposal then needs another commit, so retries cannot multiply the escalations, and the ledger still applies the limit.
 
-**Test.** `gateway/parallel-equal-calls-stay-pending` in `internal/knownbug/scripts`, as an expected failure.
+**Test.** `TestParallelEqualCallsPassAfterTheAttemptLimit`.
+
+**Cost.** A search for each retry of such an escalation. The old escalation stays in the operators' queue; its approval cannot execute the call again.

@@ -6,6 +6,8 @@
 
 **Cause.** A result is dated by the later of ledger time and its holder's clock, so new evidence looks older than the result. The gateway gives up after three generations.
 
-**State.** Open. The ledger cannot tell a holder that is ahead from validators that are behind (V5-36), so the gateway must wait or report the skew.
+**Fix.** The gateway answers `pending`, [as for any conflict that new evidence ends](v5-148-conflicting-calls-refused.md). The ledger still dates the result by the fast clock, because it cannot tell a holder that is ahead from validators that are behind (V5-36).
 
-**Test.** `gateway/fast-gateway-clock-refuses-approved-call` in `internal/knownbug/scripts`, as an expected failure.
+**Test.** `TestRepeatedConflictsLeaveTheCallPending`.
+
+**Cost.** Each request within the skew makes three proposals.

@@ -6,6 +6,9 @@
 
 **Cause.** `pipeline.go` and `authorization.go` end a generation by the local clock, and `result.go` compares two machines' clocks without a tolerance.
 
-**State.** Open. It belongs to the execution key that V5-55 needs in the ledger.
+**Fix.** The [exclusive claim ID](v5-55-keyed-call-executed-twice.md) decides whether a call was executed, and no clock ends it. Cooldowns, the execute-by time and the retry windows are compared with the ledger time of the query's entry. A gateway whose clock is far ahead cannot sign a query, and so ends nothing.
+The search for escalations at the start uses the time of the log's last entry. Results no longer carry a time.
 
-**Test.** `gateway/clock-step-overrules-denial`, `gateway/clock-step-executes-keyed-call-again`, `gateway/skewed-instance-discards-repeated-call` in `internal/knownbug/scripts`, as an expected failure.
+**Test.** `TestRetryWindowAndCooldownFollowLedgerTime`.
+
+**Cost.** None beyond the query.

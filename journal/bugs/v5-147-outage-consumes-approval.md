@@ -6,6 +6,8 @@
 
 **Cause.** The gateway closes the claim as aborted, and the ledger counts that as a write, which outdates a single-use approval. A fix needs a result that means "not executed".
 
-**State.** Open. No fix was attempted yet.
+**Fix.** `CLAIM_KIND_UNSENT` removes the claim's open writes without dating them, and lets its holder claim the same authorization again. So it keeps an owner's approval, and also the operators' approval of an escalation.
 
-**Test.** `gateway/upstream-outage-consumes-approval` in `internal/knownbug/scripts`, as an expected failure.
+**Tests.** `TestUnsentCallKeepsItsApproval`, `TestResultOfAnExclusiveClaimDecidesOnItsDependents`.
+
+**Cost.** An authorization can have several grants in the log, each but the last followed by that result.

@@ -6,6 +6,9 @@
 
 **Cause.** `internal/gateway/authorization.go` answers `refused` after three generations, whatever ended them.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** The answer after three proposals is `pending`. That alone would keep a call with a used approval pending for ever, with three commits for each retry.
+So it is `refused` if two of a request's proposals have the same denial, and an attestation that can cause it has kept its date.
 
-**Test.** `gateway/conflicting-calls-are-refused` in `internal/knownbug/scripts`, as an expected failure.
+**Tests.** `TestRepeatedConflictsLeaveTheCallPending`, `TestUsedApprovalIsRefused`.
+
+**Cost.** None.

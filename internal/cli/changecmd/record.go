@@ -3,6 +3,7 @@ package changecmd
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -23,10 +24,11 @@ type recordCommand struct {
 func NewRecordCommand(app *console.Application) *cobra.Command {
 	var record recordCommand
 	command := &cobra.Command{
-		Use:   "record (CERTIFICATE | --terraform-plan FILE) (--applied | --failed) --claim-id ID --config C",
+		Use:   "record [CERTIFICATE | --terraform-plan FILE] (--applied | --failed) --claim-id ID --config C",
 		Short: "Record whether the changes that a gate passed were applied",
 		Long: `Run this after applying, with the client, the claim ID and the certificate, or the plan and --account, of the gate.
-After --failed, the gate passes again with that claim ID. After --applied, it passes for nobody.`,
+After --failed, the gate passes again with that claim ID. After --applied, it passes for nobody.
+The claim of a gateway's call needs no certificate. After --failed, the gateway forwards that call again.`,
 		Example: `  declog record --terraform-plan tfplan --account "$ACCOUNT" --applied --claim-id "$RUN_ID" --config client.toml`,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if record.isApplied == record.isFailed {
@@ -42,6 +44,13 @@ After --failed, the gate passes again with that claim ID. After --applied, it pa
 	}
 	record.cluster.AddFlags(command, console.DefaultReadTimeout)
 	record.plan.addFlags(command)
+	checkArguments := command.Args
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if len(arguments) == 0 && record.plan.path == "" && strings.HasPrefix(record.claimID, "gateway:") {
+			return nil
+		}
+		return checkArguments(command, arguments)
+	}
 	flags := command.Flags()
 	flags.StringVar(&record.claimID, "claim-id", "", "the `ID` with which the gate passed")
 	flags.StringVar(&record.note, "note", "", "`TEXT` for auditors, which stays in the log")
@@ -52,6 +61,13 @@ After --failed, the gate passes again with that claim ID. After --applied, it pa
 }
 
 func (r *recordCommand) recordResult(ctx context.Context, app *console.Application, cluster *client.Client, certificatePaths []string) error {
+	if r.plan.path == "" && len(certificatePaths) == 0 {
+		recorded, err := cluster.RecordExclusiveResult(ctx, r.claimID, r.isApplied, r.note)
+		if err != nil {
+			return err
+		}
+		return app.PrintDecision(recorded)
+	}
 	if r.plan.path != "" {
 		r.plan.parsed.AllowsAnyAge = true // The gate has checked the age.
 		workspace, err := r.plan.loadWorkspace(pipeline.OpenSubmitted)

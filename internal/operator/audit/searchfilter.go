@@ -26,6 +26,7 @@ type SearchFilter struct {
 
 var outcomesWithoutChange = []pb.Outcome{
 	pb.Outcome_OUTCOME_CLAIMED, pb.Outcome_OUTCOME_ALREADY_CLAIMED, pb.Outcome_OUTCOME_CLAIM_DENIED, pb.Outcome_OUTCOME_APPLIED, pb.Outcome_OUTCOME_FAILED,
+	pb.Outcome_OUTCOME_UNCONFIRMED, pb.Outcome_OUTCOME_QUERIED,
 	pb.Outcome_OUTCOME_CONFIGURED, pb.Outcome_OUTCOME_SUSPENDED, pb.Outcome_OUTCOME_LABELLED, pb.Outcome_OUTCOME_REDACTED,
 	pb.Outcome_OUTCOME_OUTAGE, pb.Outcome_OUTCOME_OUTAGE_ENDED, pb.Outcome_OUTCOME_WAIVER,
 	pb.Outcome_OUTCOME_RESTRICTED, pb.Outcome_OUTCOME_RESTRICTION_RELEASED, pb.Outcome_OUTCOME_WITHDRAWN,

@@ -121,6 +121,9 @@ func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest, ti
 	if signed.GetClaim().GetKind() == pb.ClaimKind_CLAIM_KIND_ABORTED && !l.getRules().HasAbortedClaims {
 		return fmt.Errorf("%w: CLAIM_KIND_ABORTED needs protocol version 4", ErrInvalidClaim)
 	}
+	if signed.GetClaim().GetIsExclusive() && !l.getRules().HasExecutionKeys {
+		return fmt.Errorf("%w: is_exclusive needs protocol version 5", ErrInvalidClaim)
+	}
 	if err := l.CheckClaim(requestID, signed.GetExpiresAtMs()); err != nil {
 		return err
 	}
@@ -131,10 +134,12 @@ func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest, ti
 	l.history.recordAdmission(l.timeMs)
 	claim := signed.GetClaim()
 	entry := &pb.Entry{Claim: &pb.ClaimRecord{Claim: claim}}
-	switch claim.GetKind() {
-	case pb.ClaimKind_CLAIM_KIND_EXEMPT:
+	switch previous := l.findExecution(claim); {
+	case claim.GetKind() == pb.ClaimKind_CLAIM_KIND_EXEMPT:
 		entry.Configuration = l.log.Reference
-	case pb.ClaimKind_CLAIM_KIND_ACQUIRE:
+	case claim.GetIsExclusive() || previous != nil:
+		entry.Claim = l.answerExecutionClaim(claim, previous, timeMs)
+	case claim.GetKind() == pb.ClaimKind_CLAIM_KIND_ACQUIRE:
 		entry.Claim = l.acquireClaim(claim, timeMs)
 	default:
 		if l.authorizations.recordResult(claim) {

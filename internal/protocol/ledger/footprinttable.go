@@ -15,7 +15,7 @@ import (
 //
 //	state      | its writes           | next states
 //	unclaimed  | do not count         | claimed by a grant
-//	claimed    | are open             | failed by that result; closed when it is applied, or when its chunk expires
+//	claimed    | are open             | failed by that result; closed when it is applied, or when its chunk expires; unclaimed by CLAIM_KIND_UNSENT
 //	failed     | are open             | claimed by the holder's retry; closed in the same ways, or when it is also withdrawn
 //	closed     | are in the history   | none: the next compaction of its chunk removes it
 type footprintState byte

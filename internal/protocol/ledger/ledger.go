@@ -74,6 +74,7 @@ type ledgerState struct {
 
 	authorizations authorizations
 	conflicts      conflictState
+	executions     keyTable
 	restrictions   []*pb.RestrictionRecord
 	redactedItems  []*pb.RedactedItem
 	// redactedBundles is replaced, never modified.

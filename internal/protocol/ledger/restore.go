@@ -155,7 +155,7 @@ func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error
 	expected := len(state.GetKeyBuckets()) + len(state.GetCooldownBuckets()) + len(state.GetPositionBuckets()) +
 		len(state.GetResolutionBuckets()) + len(state.GetCooldownSummaries()) + len(state.GetAuthorizationBuckets()) +
 		len(state.GetFootprintBuckets()) + len(state.GetOpenWriteBuckets()) + len(state.GetWriteBuckets()) + len(state.GetCitedItemBuckets()) +
-		len(state.GetUnreportedWriteBuckets())
+		len(state.GetUnreportedWriteBuckets()) + len(state.GetExecutionBuckets())
 	if len(buckets) != expected {
 		return fmt.Errorf("index lists %d bucket parts, expected %d", len(buckets), expected)
 	}
@@ -174,6 +174,7 @@ func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error
 		{state.GetUnreportedWriteBuckets(), l.conflicts.unreported.restoreBucket},
 		{state.GetOpenWriteBuckets(), l.conflicts.openWrites.restoreBucket},
 		{state.GetWriteBuckets(), l.conflicts.history.restoreBucket},
+		{state.GetExecutionBuckets(), l.executions.restoreBucket},
 	} {
 		for _, message := range table.messages {
 			buckets[0].openedAtMs, buckets[0].usedAtMs, buckets[0].usedAtSteadyMs = message.GetOpenedAtMs(), message.GetUsedAtMs(), message.GetUsedAtSteadyClockMs()

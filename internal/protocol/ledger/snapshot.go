@@ -166,6 +166,9 @@ func (l *Ledger) encodeParts() *encodedState {
 	for _, b := range l.conflicts.history.listBuckets() {
 		addBucket(&state.WriteBuckets, b)
 	}
+	for _, b := range l.executions.listBuckets() {
+		addBucket(&state.ExecutionBuckets, b)
+	}
 	return &encodedState{stateParts: l.encodeState(state), bucketParts: buckets}
 }
 

@@ -102,6 +102,8 @@ type Rules struct {
 
 	// TracksEveryPass keeps a claim's writes open for an execution window after each pass, and dates them by every accepted result.
 	TracksEveryPass bool
+	// HasExecutionKeys accepts exclusive claims, whose claim ID the ledger grants once.
+	HasExecutionKeys bool
 	// KeepsLatestDates does not take ledger time as an upper bound of the date of a write, an objection or a cited item.
 	KeepsLatestDates bool
 	// NormalizesNames lets restrictions and conflicts cover every spelling of a resource, and lets no resource write a reserved key.
@@ -172,6 +174,7 @@ func buildRules(version int) Rules {
 		TestsEveryLineage:      version >= 5,
 
 		TracksEveryPass:  version >= 5,
+		HasExecutionKeys: version >= 5,
 		KeepsLatestDates: version >= 5,
 		NormalizesNames:  version >= 5,
 

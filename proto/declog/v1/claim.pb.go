@@ -34,6 +34,15 @@ const (
 	ClaimKind_CLAIM_KIND_EXEMPT ClaimKind = 4
 	// Since version 4: a failure that the holder will not retry. It has OUTCOME_FAILED, and closes the claim as CLAIM_KIND_APPLIED does.
 	ClaimKind_CLAIM_KIND_ABORTED ClaimKind = 5
+	// The remaining kinds exist since version 5, and only in exclusive claims.
+	// Changes nothing. Its denial is that of CLAIM_KIND_ACQUIRE before restrictions and conflicts, or else CLAIM_DENIAL_NOT_CLAIMED.
+	ClaimKind_CLAIM_KIND_QUERY ClaimKind = 6
+	// The holder has not begun the change. It outdates no evidence, and the holder can claim the authorization again.
+	ClaimKind_CLAIM_KIND_UNSENT ClaimKind = 7
+	// The change may still take effect. It closes the claim ID, but blocks conflicting changes like a claim without a result.
+	ClaimKind_CLAIM_KIND_STARTED ClaimKind = 8
+	// The change has ended with an unknown effect. It closes the claim as CLAIM_KIND_APPLIED does.
+	ClaimKind_CLAIM_KIND_ENDED ClaimKind = 9
 )
 
 // Enum value maps for ClaimKind.
@@ -45,6 +54,10 @@ var (
 		3: "CLAIM_KIND_FAILED",
 		4: "CLAIM_KIND_EXEMPT",
 		5: "CLAIM_KIND_ABORTED",
+		6: "CLAIM_KIND_QUERY",
+		7: "CLAIM_KIND_UNSENT",
+		8: "CLAIM_KIND_STARTED",
+		9: "CLAIM_KIND_ENDED",
 	}
 	ClaimKind_value = map[string]int32{
 		"CLAIM_KIND_UNSPECIFIED": 0,
@@ -53,6 +66,10 @@ var (
 		"CLAIM_KIND_FAILED":      3,
 		"CLAIM_KIND_EXEMPT":      4,
 		"CLAIM_KIND_ABORTED":     5,
+		"CLAIM_KIND_QUERY":       6,
+		"CLAIM_KIND_UNSENT":      7,
+		"CLAIM_KIND_STARTED":     8,
+		"CLAIM_KIND_ENDED":       9,
 	}
 )
 
@@ -119,6 +136,11 @@ const (
 	ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD ClaimDenial = 17
 	// The evidence depends on a resource, and an authorization from before version 4 is claimed and may still be applied.
 	ClaimDenial_CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED ClaimDenial = 19
+	// Since version 5. The last entry of the exclusive claim ID, at blocking_index, is a grant.
+	ClaimDenial_CLAIM_DENIAL_KEY_OPEN ClaimDenial = 40
+	// That entry is a result.
+	ClaimDenial_CLAIM_DENIAL_KEY_CLOSED         ClaimDenial = 41
+	ClaimDenial_CLAIM_DENIAL_TOO_MANY_OPEN_KEYS ClaimDenial = 42
 )
 
 // Enum value maps for ClaimDenial.
@@ -144,6 +166,9 @@ var (
 		16: "CLAIM_DENIAL_CONFLICT_IN_CLAIM",
 		17: "CLAIM_DENIAL_EVIDENCE_TOO_OLD",
 		19: "CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED",
+		40: "CLAIM_DENIAL_KEY_OPEN",
+		41: "CLAIM_DENIAL_KEY_CLOSED",
+		42: "CLAIM_DENIAL_TOO_MANY_OPEN_KEYS",
 	}
 	ClaimDenial_value = map[string]int32{
 		"CLAIM_DENIAL_UNSPECIFIED":            0,
@@ -166,6 +191,9 @@ var (
 		"CLAIM_DENIAL_CONFLICT_IN_CLAIM":      16,
 		"CLAIM_DENIAL_EVIDENCE_TOO_OLD":       17,
 		"CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED": 19,
+		"CLAIM_DENIAL_KEY_OPEN":               40,
+		"CLAIM_DENIAL_KEY_CLOSED":             41,
+		"CLAIM_DENIAL_TOO_MANY_OPEN_KEYS":     42,
 	}
 )
 
@@ -208,7 +236,11 @@ type Claim struct {
 	// 16 bytes that differ in each retry, so that no earlier entry answers it.
 	Nonce []byte `protobuf:"bytes,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Free text for auditors.
-	Note          string `protobuf:"bytes,6,opt,name=note,proto3" json:"note,omitempty"`
+	Note string `protobuf:"bytes,6,opt,name=note,proto3" json:"note,omitempty"`
+	// Since version 5, for a client with ROLE_GATEWAY: the ledger grants claim_id once, whatever entry_indexes is. That has at most one element.
+	IsExclusive bool `protobuf:"varint,7,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
+	// The last grant or result of the exclusive claim_id. A result, and every grant but the first, must name it.
+	PreviousIndex *uint64 `protobuf:"varint,8,opt,name=previous_index,json=previousIndex,proto3,oneof" json:"previous_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +317,20 @@ func (x *Claim) GetNote() string {
 	return ""
 }
 
+func (x *Claim) GetIsExclusive() bool {
+	if x != nil {
+		return x.IsExclusive
+	}
+	return false
+}
+
+func (x *Claim) GetPreviousIndex() uint64 {
+	if x != nil && x.PreviousIndex != nil {
+		return *x.PreviousIndex
+	}
+	return 0
+}
+
 // SignedClaim keeps the expiry outside the claim, so that a renewed signature keeps the request ID.
 type SignedClaim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -356,7 +402,7 @@ type ClaimRecord struct {
 	DeniedIndex uint64 `protobuf:"varint,3,opt,name=denied_index,json=deniedIndex,proto3" json:"denied_index,omitempty"`
 	// Index of the entry that withdrew it, if that is known.
 	WithdrawalIndex *uint64 `protobuf:"varint,4,opt,name=withdrawal_index,json=withdrawalIndex,proto3,oneof" json:"withdrawal_index,omitempty"`
-	// Index of the restriction or of the conflicting authorization, if that is known.
+	// Index of the restriction, the conflicting authorization or the last entry of an exclusive claim ID, if that is known.
 	BlockingIndex *uint64 `protobuf:"varint,5,opt,name=blocking_index,json=blockingIndex,proto3,oneof" json:"blocking_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -459,8 +505,10 @@ type AuthorizationState struct {
 	EvictedWritesMs int64 `protobuf:"varint,13,opt,name=evicted_writes_ms,json=evictedWritesMs,proto3" json:"evicted_writes_ms,omitempty"`
 	// The height of the first block of version 5, or 0.
 	FirstVersion5Height uint64 `protobuf:"varint,14,opt,name=first_version5_height,json=firstVersion5Height,proto3" json:"first_version5_height,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Since version 5. Absent before the first exclusive claim.
+	ExecutionRetention *ExecutionRetention `protobuf:"bytes,30,opt,name=execution_retention,json=executionRetention,proto3" json:"execution_retention,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AuthorizationState) Reset() {
@@ -589,6 +637,13 @@ func (x *AuthorizationState) GetFirstVersion5Height() uint64 {
 		return x.FirstVersion5Height
 	}
 	return 0
+}
+
+func (x *AuthorizationState) GetExecutionRetention() *ExecutionRetention {
+	if x != nil {
+		return x.ExecutionRetention
+	}
+	return nil
 }
 
 // InheritedAuthorizations stands for the footprints that the authorizations below first_footprint_index lack.
@@ -838,18 +893,93 @@ func (x *AuthorizationGroup) GetReviewers() []string {
 	return nil
 }
 
+// ExecutionRetention selects the exclusive claim IDs that the ledger may forget.
+type ExecutionRetention struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It may forget an ID whose last entry is a result below this index.
+	FloorIndex uint64 `protobuf:"varint,1,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
+	// The entries below this index are older than the idempotency window.
+	MaxFloorIndex uint64 `protobuf:"varint,2,opt,name=max_floor_index,json=maxFloorIndex,proto3" json:"max_floor_index,omitempty"`
+	// The next value of max_floor_index, and its ledger time without jumps and corrections.
+	MarkedIndex   uint64 `protobuf:"varint,3,opt,name=marked_index,json=markedIndex,proto3" json:"marked_index,omitempty"`
+	MarkedAtMs    int64  `protobuf:"varint,4,opt,name=marked_at_ms,json=markedAtMs,proto3" json:"marked_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExecutionRetention) Reset() {
+	*x = ExecutionRetention{}
+	mi := &file_declog_v1_claim_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExecutionRetention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExecutionRetention) ProtoMessage() {}
+
+func (x *ExecutionRetention) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_claim_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExecutionRetention.ProtoReflect.Descriptor instead.
+func (*ExecutionRetention) Descriptor() ([]byte, []int) {
+	return file_declog_v1_claim_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ExecutionRetention) GetFloorIndex() uint64 {
+	if x != nil {
+		return x.FloorIndex
+	}
+	return 0
+}
+
+func (x *ExecutionRetention) GetMaxFloorIndex() uint64 {
+	if x != nil {
+		return x.MaxFloorIndex
+	}
+	return 0
+}
+
+func (x *ExecutionRetention) GetMarkedIndex() uint64 {
+	if x != nil {
+		return x.MarkedIndex
+	}
+	return 0
+}
+
+func (x *ExecutionRetention) GetMarkedAtMs() int64 {
+	if x != nil {
+		return x.MarkedAtMs
+	}
+	return 0
+}
+
 var File_declog_v1_claim_proto protoreflect.FileDescriptor
 
 const file_declog_v1_claim_proto_rawDesc = "" +
 	"\n" +
-	"\x15declog/v1/claim.proto\x12\tdeclog.v1\"\xb3\x01\n" +
+	"\x15declog/v1/claim.proto\x12\tdeclog.v1\"\x95\x02\n" +
 	"\x05Claim\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.declog.v1.ClaimKindR\x04kind\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x19\n" +
 	"\bclaim_id\x18\x03 \x01(\tR\aclaimId\x12#\n" +
 	"\rentry_indexes\x18\x04 \x03(\x04R\fentryIndexes\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04note\x18\x06 \x01(\tR\x04note\"w\n" +
+	"\x04note\x18\x06 \x01(\tR\x04note\x12!\n" +
+	"\fis_exclusive\x18\a \x01(\bR\visExclusive\x12*\n" +
+	"\x0eprevious_index\x18\b \x01(\x04H\x00R\rpreviousIndex\x88\x01\x01B\x11\n" +
+	"\x0f_previous_index\"w\n" +
 	"\vSignedClaim\x12&\n" +
 	"\x05claim\x18\x01 \x01(\v2\x10.declog.v1.ClaimR\x05claim\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
@@ -861,7 +991,7 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x10withdrawal_index\x18\x04 \x01(\x04H\x00R\x0fwithdrawalIndex\x88\x01\x01\x12*\n" +
 	"\x0eblocking_index\x18\x05 \x01(\x04H\x01R\rblockingIndex\x88\x01\x01B\x13\n" +
 	"\x11_withdrawal_indexB\x11\n" +
-	"\x0f_blocking_index\"\x8b\x06\n" +
+	"\x0f_blocking_index\"\xdb\x06\n" +
 	"\x12AuthorizationState\x12\x1f\n" +
 	"\vfloor_index\x18\x01 \x01(\x04R\n" +
 	"floorIndex\x12.\n" +
@@ -878,7 +1008,8 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x14first_version5_index\x18\v \x01(\x04H\x01R\x12firstVersion5Index\x88\x01\x01\x12-\n" +
 	"\x13dates_held_until_ms\x18\f \x01(\x03R\x10datesHeldUntilMs\x12*\n" +
 	"\x11evicted_writes_ms\x18\r \x01(\x03R\x0fevictedWritesMs\x122\n" +
-	"\x15first_version5_height\x18\x0e \x01(\x04R\x13firstVersion5HeightB\x18\n" +
+	"\x15first_version5_height\x18\x0e \x01(\x04R\x13firstVersion5Height\x12N\n" +
+	"\x13execution_retention\x18\x1e \x01(\v2\x1d.declog.v1.ExecutionRetentionR\x12executionRetentionB\x18\n" +
 	"\x16_first_footprint_indexB\x17\n" +
 	"\x15_first_version5_index\"\x90\x01\n" +
 	"\x17InheritedAuthorizations\x12'\n" +
@@ -904,14 +1035,25 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x04team\x18\x14 \x01(\tR\x04team\x12\x1c\n" +
 	"\treviewers\x18\x15 \x03(\tR\treviewersB\x13\n" +
 	"\x11_escalation_indexB\x13\n" +
-	"\x11_withdrawal_index*\x9d\x01\n" +
+	"\x11_withdrawal_index\"\xa2\x01\n" +
+	"\x12ExecutionRetention\x12\x1f\n" +
+	"\vfloor_index\x18\x01 \x01(\x04R\n" +
+	"floorIndex\x12&\n" +
+	"\x0fmax_floor_index\x18\x02 \x01(\x04R\rmaxFloorIndex\x12!\n" +
+	"\fmarked_index\x18\x03 \x01(\x04R\vmarkedIndex\x12 \n" +
+	"\fmarked_at_ms\x18\x04 \x01(\x03R\n" +
+	"markedAtMs*\xf8\x01\n" +
 	"\tClaimKind\x12\x1a\n" +
 	"\x16CLAIM_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CLAIM_KIND_ACQUIRE\x10\x01\x12\x16\n" +
 	"\x12CLAIM_KIND_APPLIED\x10\x02\x12\x15\n" +
 	"\x11CLAIM_KIND_FAILED\x10\x03\x12\x15\n" +
 	"\x11CLAIM_KIND_EXEMPT\x10\x04\x12\x16\n" +
-	"\x12CLAIM_KIND_ABORTED\x10\x05*\x90\x05\n" +
+	"\x12CLAIM_KIND_ABORTED\x10\x05\x12\x14\n" +
+	"\x10CLAIM_KIND_QUERY\x10\x06\x12\x15\n" +
+	"\x11CLAIM_KIND_UNSENT\x10\a\x12\x16\n" +
+	"\x12CLAIM_KIND_STARTED\x10\b\x12\x14\n" +
+	"\x10CLAIM_KIND_ENDED\x10\t*\xed\x05\n" +
 	"\vClaimDenial\x12\x1c\n" +
 	"\x18CLAIM_DENIAL_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cCLAIM_DENIAL_ALREADY_CLAIMED\x10\x01\x12\x1f\n" +
@@ -933,7 +1075,10 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x1fCLAIM_DENIAL_CONFLICT_UNAPPLIED\x10\x0f\x12\"\n" +
 	"\x1eCLAIM_DENIAL_CONFLICT_IN_CLAIM\x10\x10\x12!\n" +
 	"\x1dCLAIM_DENIAL_EVIDENCE_TOO_OLD\x10\x11\x12'\n" +
-	"#CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED\x10\x13\"\x04\b\x12\x10\x12B\x9a\x01\n" +
+	"#CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED\x10\x13\x12\x19\n" +
+	"\x15CLAIM_DENIAL_KEY_OPEN\x10(\x12\x1b\n" +
+	"\x17CLAIM_DENIAL_KEY_CLOSED\x10)\x12#\n" +
+	"\x1fCLAIM_DENIAL_TOO_MANY_OPEN_KEYS\x10*\"\x04\b\x12\x10\x12B\x9a\x01\n" +
 	"\rcom.declog.v1B\n" +
 	"ClaimProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
@@ -951,7 +1096,7 @@ func file_declog_v1_claim_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_claim_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_declog_v1_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_declog_v1_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_declog_v1_claim_proto_goTypes = []any{
 	(ClaimKind)(0),                  // 0: declog.v1.ClaimKind
 	(ClaimDenial)(0),                // 1: declog.v1.ClaimDenial
@@ -962,6 +1107,7 @@ var file_declog_v1_claim_proto_goTypes = []any{
 	(*InheritedAuthorizations)(nil), // 6: declog.v1.InheritedAuthorizations
 	(*AuthorizationCutoff)(nil),     // 7: declog.v1.AuthorizationCutoff
 	(*AuthorizationGroup)(nil),      // 8: declog.v1.AuthorizationGroup
+	(*ExecutionRetention)(nil),      // 9: declog.v1.ExecutionRetention
 }
 var file_declog_v1_claim_proto_depIdxs = []int32{
 	0, // 0: declog.v1.Claim.kind:type_name -> declog.v1.ClaimKind
@@ -971,12 +1117,13 @@ var file_declog_v1_claim_proto_depIdxs = []int32{
 	8, // 4: declog.v1.AuthorizationState.groups:type_name -> declog.v1.AuthorizationGroup
 	7, // 5: declog.v1.AuthorizationState.cutoffs:type_name -> declog.v1.AuthorizationCutoff
 	6, // 6: declog.v1.AuthorizationState.inherited:type_name -> declog.v1.InheritedAuthorizations
-	1, // 7: declog.v1.AuthorizationGroup.withdrawal:type_name -> declog.v1.ClaimDenial
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9, // 7: declog.v1.AuthorizationState.execution_retention:type_name -> declog.v1.ExecutionRetention
+	1, // 8: declog.v1.AuthorizationGroup.withdrawal:type_name -> declog.v1.ClaimDenial
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_claim_proto_init() }
@@ -984,6 +1131,7 @@ func file_declog_v1_claim_proto_init() {
 	if File_declog_v1_claim_proto != nil {
 		return
 	}
+	file_declog_v1_claim_proto_msgTypes[0].OneofWrappers = []any{}
 	file_declog_v1_claim_proto_msgTypes[2].OneofWrappers = []any{}
 	file_declog_v1_claim_proto_msgTypes[3].OneofWrappers = []any{}
 	file_declog_v1_claim_proto_msgTypes[6].OneofWrappers = []any{}
@@ -993,7 +1141,7 @@ func file_declog_v1_claim_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_claim_proto_rawDesc), len(file_declog_v1_claim_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

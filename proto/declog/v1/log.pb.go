@@ -50,6 +50,9 @@ const (
 	Outcome_OUTCOME_FAILED          Outcome = 64
 	// The outcome of the governance entry of a redaction.
 	Outcome_OUTCOME_REDACTED Outcome = 65
+	// Since version 5: the outcomes of a result that does not state the effect of its change, and of CLAIM_KIND_QUERY.
+	Outcome_OUTCOME_UNCONFIRMED Outcome = 66
+	Outcome_OUTCOME_QUERIED     Outcome = 67
 	// The outcomes of the governance entries that place a restriction, release restrictions, and withdraw one authorization.
 	Outcome_OUTCOME_RESTRICTED           Outcome = 70
 	Outcome_OUTCOME_RESTRICTION_RELEASED Outcome = 71
@@ -79,6 +82,8 @@ var (
 		63: "OUTCOME_APPLIED",
 		64: "OUTCOME_FAILED",
 		65: "OUTCOME_REDACTED",
+		66: "OUTCOME_UNCONFIRMED",
+		67: "OUTCOME_QUERIED",
 		70: "OUTCOME_RESTRICTED",
 		71: "OUTCOME_RESTRICTION_RELEASED",
 		72: "OUTCOME_WITHDRAWN",
@@ -104,6 +109,8 @@ var (
 		"OUTCOME_APPLIED":              63,
 		"OUTCOME_FAILED":               64,
 		"OUTCOME_REDACTED":             65,
+		"OUTCOME_UNCONFIRMED":          66,
+		"OUTCOME_QUERIED":              67,
 		"OUTCOME_RESTRICTED":           70,
 		"OUTCOME_RESTRICTION_RELEASED": 71,
 		"OUTCOME_WITHDRAWN":            72,
@@ -1940,7 +1947,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\vBallotProof\x12/\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x17.declog.v1.SignedBallotR\x06ballot\x12\x1f\n" +
 	"\vattempt_ids\x18\x02 \x03(\fR\n" +
-	"attemptIds*\xae\x04\n" +
+	"attemptIds*\xdc\x04\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
@@ -1961,7 +1968,9 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x14OUTCOME_CLAIM_DENIED\x10>\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10?\x12\x12\n" +
 	"\x0eOUTCOME_FAILED\x10@\x12\x14\n" +
-	"\x10OUTCOME_REDACTED\x10A\x12\x16\n" +
+	"\x10OUTCOME_REDACTED\x10A\x12\x17\n" +
+	"\x13OUTCOME_UNCONFIRMED\x10B\x12\x13\n" +
+	"\x0fOUTCOME_QUERIED\x10C\x12\x16\n" +
 	"\x12OUTCOME_RESTRICTED\x10F\x12 \n" +
 	"\x1cOUTCOME_RESTRICTION_RELEASED\x10G\x12\x15\n" +
 	"\x11OUTCOME_WITHDRAWN\x10H*\xbd\x03\n" +

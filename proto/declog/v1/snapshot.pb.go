@@ -136,6 +136,8 @@ type SnapshotState struct {
 	OpenWriteBuckets []*SnapshotBucket `protobuf:"bytes,63,rep,name=open_write_buckets,json=openWriteBuckets,proto3" json:"open_write_buckets,omitempty"`
 	// Since version 5. The writes of the claims that closed without a final result. Their parts precede those of open_write_buckets.
 	UnreportedWriteBuckets []*SnapshotBucket `protobuf:"bytes,88,rep,name=unreported_write_buckets,json=unreportedWriteBuckets,proto3" json:"unreported_write_buckets,omitempty"`
+	// Since version 5. The last entry of each exclusive claim ID. Their parts follow those of write_buckets.
+	ExecutionBuckets []*SnapshotBucket `protobuf:"bytes,95,rep,name=execution_buckets,json=executionBuckets,proto3" json:"execution_buckets,omitempty"`
 	// Since version 4. In log order.
 	Restrictions []*RestrictionRecord `protobuf:"bytes,62,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
 	// In ascending order of digest.
@@ -379,6 +381,13 @@ func (x *SnapshotState) GetOpenWriteBuckets() []*SnapshotBucket {
 func (x *SnapshotState) GetUnreportedWriteBuckets() []*SnapshotBucket {
 	if x != nil {
 		return x.UnreportedWriteBuckets
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetExecutionBuckets() []*SnapshotBucket {
+	if x != nil {
+		return x.ExecutionBuckets
 	}
 	return nil
 }
@@ -1494,7 +1503,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12(\n" +
 	"\x10state_part_count\x18\x03 \x01(\rR\x0estatePartCount\x12!\n" +
-	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\x8f\x10\n" +
+	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xd7\x10\n" +
 	"\rSnapshotState\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x1a\n" +
@@ -1528,7 +1537,8 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x11footprint_buckets\x18< \x03(\v2\x19.declog.v1.SnapshotBucketR\x10footprintBuckets\x12>\n" +
 	"\rwrite_buckets\x18= \x03(\v2\x19.declog.v1.SnapshotBucketR\fwriteBuckets\x12G\n" +
 	"\x12open_write_buckets\x18? \x03(\v2\x19.declog.v1.SnapshotBucketR\x10openWriteBuckets\x12S\n" +
-	"\x18unreported_write_buckets\x18X \x03(\v2\x19.declog.v1.SnapshotBucketR\x16unreportedWriteBuckets\x12@\n" +
+	"\x18unreported_write_buckets\x18X \x03(\v2\x19.declog.v1.SnapshotBucketR\x16unreportedWriteBuckets\x12F\n" +
+	"\x11execution_buckets\x18_ \x03(\v2\x19.declog.v1.SnapshotBucketR\x10executionBuckets\x12@\n" +
 	"\frestrictions\x18> \x03(\v2\x1c.declog.v1.RestrictionRecordR\frestrictions\x12>\n" +
 	"\x0eredacted_items\x181 \x03(\v2\x17.declog.v1.RedactedItemR\rredactedItems\x12D\n" +
 	"\x10redacted_bundles\x18M \x03(\v2\x19.declog.v1.RedactedBundleR\x0fredactedBundles\x129\n" +
@@ -1703,28 +1713,29 @@ var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	9,  // 20: declog.v1.SnapshotState.write_buckets:type_name -> declog.v1.SnapshotBucket
 	9,  // 21: declog.v1.SnapshotState.open_write_buckets:type_name -> declog.v1.SnapshotBucket
 	9,  // 22: declog.v1.SnapshotState.unreported_write_buckets:type_name -> declog.v1.SnapshotBucket
-	21, // 23: declog.v1.SnapshotState.restrictions:type_name -> declog.v1.RestrictionRecord
-	22, // 24: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
-	23, // 25: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
-	10, // 26: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
-	24, // 27: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
-	4,  // 28: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
-	3,  // 29: declog.v1.SnapshotTimeHistory.misdated_keys:type_name -> declog.v1.MisdatedKeys
-	25, // 30: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
-	16, // 31: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	8,  // 32: declog.v1.SnapshotValidator.action_prefix:type_name -> declog.v1.SnapshotActionPrefix
-	26, // 33: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	27, // 34: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	28, // 35: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	12, // 36: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	27, // 37: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	11, // 38: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
-	29, // 39: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	9,  // 23: declog.v1.SnapshotState.execution_buckets:type_name -> declog.v1.SnapshotBucket
+	21, // 24: declog.v1.SnapshotState.restrictions:type_name -> declog.v1.RestrictionRecord
+	22, // 25: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
+	23, // 26: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
+	10, // 27: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
+	24, // 28: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
+	4,  // 29: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
+	3,  // 30: declog.v1.SnapshotTimeHistory.misdated_keys:type_name -> declog.v1.MisdatedKeys
+	25, // 31: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	16, // 32: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	8,  // 33: declog.v1.SnapshotValidator.action_prefix:type_name -> declog.v1.SnapshotActionPrefix
+	26, // 34: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	27, // 35: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	28, // 36: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	12, // 37: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	27, // 38: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	11, // 39: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
+	29, // 40: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }

@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// ExclusiveClaim is a claim whose ID the log grants once, whatever its authorization. It needs the gateway role.
+type ExclusiveClaim struct {
+	// Kind is CLAIM_KIND_ACQUIRE, CLAIM_KIND_QUERY or a result.
+	Kind    pb.ClaimKind
+	ClaimID string
+	// EntryIndexes has one authorization, or none for a change of an observed domain.
+	EntryIndexes []uint64
+	// PreviousIndex is the last entry of ClaimID that this claim follows, or nil. A result names its grant.
+	PreviousIndex *uint64
+	Note          string
+}
+
+// SubmitExclusiveClaim returns the log's answer, which may be a denial. It checks no authorization, so use ClaimExclusively to acquire one.
+func (c *Client) SubmitExclusiveClaim(ctx context.Context, request ExclusiveClaim) (*verify.Decision, error) {
+	claim := c.newClaim(request.Kind, request.ClaimID, request.Note, request.EntryIndexes)
+	claim.IsExclusive, claim.PreviousIndex = true, request.PreviousIndex
+	if err := genesis.ValidateClaim(claim); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return c.submitClaim(ctx, claim)
+}
+
+// ClaimExclusively is ClaimOnce with an exclusive options.ClaimID, which must be unused or have its last entry at previousIndex.
+// A nil decision claims only the ID. It returns the log's answer even with an error, if there is one.
+func (c *Client) ClaimExclusively(ctx context.Context, options verify.GateOptions, decision *verify.Decision, previousIndex *uint64) (*verify.Decision, error) {
+	request := ExclusiveClaim{Kind: pb.ClaimKind_CLAIM_KIND_ACQUIRE, ClaimID: options.ClaimID, PreviousIndex: previousIndex}
+	var decisions []*verify.Decision
+	if decision != nil {
+		decisions, request.EntryIndexes = []*verify.Decision{decision}, []uint64{decision.Index}
+	}
+	if err := c.checkBeforeClaim(ctx, options, decisions); err != nil {
+		return nil, err
+	}
+	answer, err := c.SubmitExclusiveClaim(ctx, request)
+	if err != nil {
+		return nil, fmt.Errorf("claim with ID %q: %w", options.ClaimID, err)
+	} else if err := answer.CheckAccepted(); err != nil {
+		return answer, err
+	}
+	return answer, c.checkAfterClaim(ctx, options, decisions, answer)
+}
+
+// RecordExclusiveResult is RecordResult for the last grant of an exclusive claim ID. Unlike that, it needs no entry index, and a failure is final.
+func (c *Client) RecordExclusiveResult(ctx context.Context, claimID string, isApplied bool, note string) (*verify.Decision, error) {
+	state, err := c.SubmitExclusiveClaim(ctx, ExclusiveClaim{Kind: pb.ClaimKind_CLAIM_KIND_QUERY, ClaimID: claimID})
+	if err != nil {
+		return nil, err
+	} else if state.Entry.GetClaim().BlockingIndex == nil {
+		return nil, fmt.Errorf("%w: %q has no exclusive claim with claim ID %q", verify.ErrNotClaimed, c.name, claimID)
+	}
+	last, err := c.WaitByIndex(ctx, state.Entry.GetClaim().GetBlockingIndex())
+	if err != nil {
+		return nil, err
+	}
+	result := ExclusiveClaim{Kind: pb.ClaimKind_CLAIM_KIND_FAILED, ClaimID: claimID, EntryIndexes: last.GetClaim().GetEntryIndexes(), PreviousIndex: &last.Index, Note: note}
+	if isApplied {
+		result.Kind = pb.ClaimKind_CLAIM_KIND_APPLIED
+	}
+	if last.GetClaim().GetKind() == result.Kind {
+		return last, nil
+	}
+	recorded, err := c.SubmitExclusiveClaim(ctx, result)
+	if err != nil {
+		return nil, err
+	}
+	return recorded, recorded.CheckAccepted()
+}

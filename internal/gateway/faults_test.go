@@ -1,0 +1,219 @@
+package gateway
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"path"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// seededRandom is safe for concurrent use.
+type seededRandom struct {
+	mutex  sync.Mutex
+	source *rand.Rand
+}
+
+func newSeededRandom(stream uint64) *seededRandom {
+	const seed = 47
+	return &seededRandom{source: rand.New(rand.NewPCG(seed, stream))}
+}
+
+func (r *seededRandom) drawBelow(limit int) int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.source.IntN(limit)
+}
+
+// faultyUpstream fails at any byte of a request or a response, and keeps its own record by the name of each call.
+type faultyUpstream struct {
+	random *seededRandom
+
+	mutex         sync.Mutex
+	requestCounts map[string]int
+	hasEffect     map[string]bool
+}
+
+func (u *faultyUpstream) serveConnection(connection net.Conn) {
+	defer connection.Close()
+	var input io.Reader = connection
+	if u.random.drawBelow(8) == 0 {
+		input = io.LimitReader(connection, int64(u.random.drawBelow(220)))
+	}
+	request, err := http.ReadRequest(bufio.NewReader(input))
+	if err != nil {
+		return
+	} else if _, err := io.ReadAll(request.Body); err != nil {
+		return
+	}
+	code := []int{200, 200, 200, 200, 201, 202, 302, 409, 500, 503}[u.random.drawBelow(10)]
+	u.mutex.Lock()
+	name := path.Base(request.URL.Path)
+	u.requestCounts[name]++
+	u.hasEffect[name] = code < 202 || code != 409 && u.random.drawBelow(2) == 0
+	u.mutex.Unlock()
+	response := fmt.Sprintf("HTTP/1.1 %d Status\r\nContent-Length: 2\r\n\r\n{}", code)
+	if u.random.drawBelow(5) == 0 {
+		response = response[:u.random.drawBelow(len(response))]
+	}
+	_, _ = io.WriteString(connection, response) // The gateway may have left.
+}
+
+func (u *faultyUpstream) getRecord(name string) (requestCount int, hasEffect bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.requestCounts[name], u.hasEffect[name]
+}
+
+func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	const instanceCount, callerCount, callsPerCaller, requestsPerCall = 3, 8, 5, 6
+	deployment, cluster := startCluster(t.TempDir(), "../../cmd/declog/testdata/error-free-judges.toml")
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
+	f := newFixtureInCluster(t, deployment)
+	upstream := &faultyUpstream{random: newSeededRandom(0), requestCounts: map[string]int{}, hasEffect: map[string]bool{}}
+	listener := require.Value(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			go upstream.serveConnection(connection)
+		}
+	}()
+
+	var evictionCount atomic.Int64
+	var instances [instanceCount]atomic.Pointer[instance]
+	var isKilled [instanceCount]*atomic.Bool
+	pauses := newSeededRandom(1)
+	startInstance := func(number int) {
+		isDead := &atomic.Bool{}
+		injectFault := func(pb.ClaimKind, bool) error {
+			if pauses.drawBelow(10) == 0 {
+				time.Sleep(time.Duration(pauses.drawBelow(700)) * time.Millisecond)
+			}
+			if isDead.Load() {
+				return errors.New("the instance is killed")
+			}
+			return nil
+		}
+		isKilled[number] = isDead
+		instances[number].Store(f.startFaultyInstance(&faultyCluster{evictionCount: &evictionCount, injectFault: injectFault}, func(config *Config) {
+			server := config.HTTP["api"]
+			server.URL, config.WaitSeconds = "http://"+listener.Addr().String(), 1.5
+			config.HTTP["api"] = server
+		}))
+	}
+	for number := range instances {
+		startInstance(number)
+	}
+
+	sendCall := func(name string, random *seededRandom) {
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		for range requestsPerCall {
+			target := instances[random.drawBelow(instanceCount)].Load()
+			requests.Go(func() {
+				earlierCount, _ := upstream.getRecord(name)
+				received, err := target.sendRequest(t.Context(), "PUT /files/approved/"+name+" {}")
+				if err == nil && earlierCount > 0 && !slices.Contains([]status{statusCompleted, statusUnknown, statusUnavailable}, received.status) {
+					t.Errorf("a retry of the executed call %s has the status %q: %s", name, received.status, received.body)
+				} else if count, _ := upstream.getRecord(name); received.status == statusCompleted && count == 0 {
+					t.Errorf("call %s is completed, but did not reach the upstream server: %s", name, received.body)
+				}
+			})
+			time.Sleep(time.Duration(random.drawBelow(3)) * 100 * time.Millisecond)
+		}
+	}
+	var callers sync.WaitGroup
+	for caller := range callerCount {
+		callers.Go(func() {
+			random := newSeededRandom(uint64(10 + caller))
+			for number := range callsPerCaller {
+				sendCall(fmt.Sprintf("%d-%d", caller, number), random)
+			}
+		})
+	}
+	var isFinished atomic.Bool
+	go func() {
+		callers.Wait()
+		isFinished.Store(true)
+	}()
+	for faults := newSeededRandom(2); !isFinished.Load(); time.Sleep(200 * time.Millisecond) {
+		switch faults.drawBelow(6) {
+		case 0:
+			number := faults.drawBelow(instanceCount)
+			isKilled[number].Store(true)
+			startInstance(number)
+		case 1:
+			suspension := f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+				return state.DraftSuspension("", domains.ToolCall)
+			})
+			f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+				return state.DraftChange("", &pb.Operation{Body: &pb.Operation_Resume{Resume: &pb.SuspensionRecord{Domain: domains.ToolCall, EntryIndex: suspension.Index}}})
+			})
+		case 2:
+			var latestIndex *uint64
+			for commit, err := range f.admin.Search(t.Context(), &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_COMMITTED}, 0) {
+				require.NoError(t, err)
+				latestIndex = &commit.Index
+			}
+			if latestIndex != nil {
+				f.withdrawEntry(*latestIndex)
+			}
+		default:
+			evictionCount.Add(1)
+		}
+	}
+	sendCall("last", newSeededRandom(3))
+	for number := range instances {
+		instances[number].Load().stop()
+	}
+	upstream.checkLog(f)
+}
+
+// checkLog compares each call's grants and results with the server's record.
+func (u *faultyUpstream) checkLog(f *fixture) {
+	names, sentCounts := map[uint64]string{}, map[string]int{}
+	for entry, err := range f.admin.ReadCurrentLog(f.t.Context(), 0) {
+		require.NoError(f.t, err)
+		if entry.GetClaim() == nil {
+			names[entry.Index] = path.Base(entry.GetProposal().GetChange().GetResource())
+			continue
+		} else if entry.CheckAccepted() != nil {
+			continue
+		}
+		name := names[entry.GetClaim().GetEntryIndexes()[0]]
+		requestCount, hasEffect := u.getRecord(name)
+		switch kind := entry.GetClaim().GetKind(); {
+		case kind == pb.ClaimKind_CLAIM_KIND_ACQUIRE:
+			sentCounts[name]++
+		case kind == pb.ClaimKind_CLAIM_KIND_UNSENT:
+			sentCounts[name]--
+		case requestCount == 0 || entry.Outcome == pb.Outcome_OUTCOME_APPLIED && !hasEffect || entry.Outcome == pb.Outcome_OUTCOME_FAILED && hasEffect:
+			f.t.Errorf("call %s has %d requests and the effect %t, but entry %d has %v", name, requestCount, hasEffect, entry.Index, kind)
+		}
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for name, requestCount := range u.requestCounts {
+		if requestCount != 1 || sentCounts[name] != 1 {
+			f.t.Errorf("call %s reached the upstream server %d times, under %d grants", name, requestCount, sentCounts[name])
+		}
+	}
+	if f.t.Logf("%d calls reached the upstream server", len(u.requestCounts)); len(u.requestCounts) == 0 {
+		f.t.Error("no call reached the upstream server")
+	}
+}

@@ -1,0 +1,15 @@
+# V5-56: Two retries overruled a withdrawal
+
+**Found by** a model that tested the gateway.
+
+**Symptom.** After an operator's withdrawal, one retry met evidence that failed an obligation, and the next one committed anew and was forwarded.
+
+**Cause.** Only a claim revealed the withdrawal, and the check of the current facts came first and ended the proposal.
+
+**Fix.** A query names the authorization, and gets the denial that a claim would get. The gateway queries before it checks the facts, and again if they fail.
+
+**Test.** `TestOtherFactsDoNotEndAWithdrawal`.
+
+**Cost.** One entry for each such retry.
+
+**Not chosen.** Claiming before the check, as the review proposed, leaves an open claim if the gateway dies while it collects evidence.
