@@ -106,7 +106,7 @@ func TestGatewayGuardsTheReferenceFilesystemServer(t *testing.T) {
 	requireText(t, runAgent("write_file", `{"path":"`+plan+`","content":"replaced"}`), `"isError":true`, "declog: refused (entry 0)", "owner_approval")
 	requireContent(plan, "original")
 
-	requireText(t, runAgent("write_file", `{"path":"`+draft+`","content":"ü <new>\n"}`), "Successfully wrote", `"declog/entry":1`)
+	requireText(t, runAgent("write_file", `{"path":"`+draft+`","content":"ü <new>\n"}`), "Successfully wrote", `"declog/entry":2`)
 	requireContent(draft, "ü <new>\n")
 	requireText(t, g.runDeclog("search", "--caller", "dev", "--outcome", "committed"), "draft-1.txt")
 

@@ -105,7 +105,7 @@ func getClaimOutcome(record *pb.ClaimRecord) pb.Outcome {
 }
 
 // unauthorizedSubject describes an exclusive claim that names no authorization.
-const unauthorizedSubject = "an observed call"
+const unauthorizedSubject = "a call without an authorization"
 
 func (d *Decision) describeClaim() string {
 	claim := d.GetClaim()

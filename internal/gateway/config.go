@@ -45,6 +45,8 @@ type IssuerConfig struct {
 	URL      string `toml:"url"`
 	Audience string `toml:"audience"`
 	CAFile   string `toml:"ca_file"`
+	// TokenFile has the bearer token with which the gateway reads the issuer's discovery document and keys.
+	TokenFile string `toml:"token_file"`
 	// Subject and Scope are CEL expressions over claims.
 	Subject string `toml:"subject"`
 	Scope   string `toml:"scope"`
@@ -66,6 +68,8 @@ type ServerConfig struct {
 	Headers     map[string]string     `toml:"headers"`
 	ReadOnly    []string              `toml:"read_only"`
 	Tools       map[string]ToolConfig `toml:"tools"`
+	// SecretPath states whether the path of URL is a credential. It is required if that path has a token.
+	SecretPath *bool `toml:"secret_path"`
 }
 
 // ToolConfig maps the calls of one tool to changes.

@@ -118,8 +118,8 @@ func (e *exchange) forwardCall(ctx, waitCtx context.Context, forward forwardFunc
 	}
 }
 
-// finishExchange logs the request, and returns the answer for err, or nil if err is nil.
-func (e *exchange) finishExchange(err error) *answer {
+// releaseCaller follows admitCaller.
+func (e *exchange) releaseCaller() {
 	if e.release != nil { // The caller's limit covers the work that its requests leave behind.
 		e.background.Go(func() {
 			e.tasks.Wait()
@@ -127,6 +127,11 @@ func (e *exchange) finishExchange(err error) *answer {
 		})
 		e.admission.RUnlock()
 	}
+}
+
+// finishExchange logs the request, and returns the answer for err, or nil if err is nil.
+func (e *exchange) finishExchange(err error) *answer {
+	e.releaseCaller()
 	a, status := convertError(err), statusForwarded
 	if a != nil && a.ClaimID != "" {
 		a.ProposalKey = e.proposalKey

@@ -59,13 +59,17 @@ func (g *Gateway) addHTTPServer(name string, server ServerConfig) error {
 	if err != nil {
 		return err
 	}
+	paths, err := configurePathTranslator(client.baseURL, "/http/"+name, server.SecretPath)
+	if err != nil {
+		return err
+	}
 	routes := http.NewServeMux()
 	routes.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
 		denial := newAnswer(statusDenied, "no tool of server %q has a route for %s %.200q", name, request.Method, request.URL.Path)
 		beginExchange(request.Context()).finishExchange(denial).writeResponse(response)
 	})
 	for _, tool := range tools {
-		if err := (&httpRoute{tool: tool, client: client, timeout: convertSeconds(g.config.UpstreamTimeoutSeconds), paths: newPathTranslator(client.baseURL, "/http/"+name)}).registerPattern(routes); err != nil {
+		if err := (&httpRoute{tool: tool, client: client, timeout: convertSeconds(g.config.UpstreamTimeoutSeconds), paths: paths}).registerPattern(routes); err != nil {
 			return fmt.Errorf("tool %q: %w", tool.name, err)
 		}
 	}
@@ -110,7 +114,7 @@ func (r *httpRoute) ServeHTTP(response http.ResponseWriter, request *http.Reques
 		response.Header().Set(entryHeader, strconv.FormatUint(e.authorization.Index, 10))
 	}
 	response.WriteHeader(upstream.StatusCode)
-	if err := r.paths.copyBody(response, upstream); err != nil {
+	if err := r.paths.copyBody(response, upstream.Body); err != nil {
 		panic(http.ErrAbortHandler) // The caller must not take a truncated body for a whole one.
 	}
 }

@@ -42,7 +42,8 @@ func newIssuer(config *Config, name string, table IssuerConfig) (*issuer, error)
 	if table.Audience == "" || table.Scope == "" {
 		return nil, errors.New("url, audience and scope are required")
 	}
-	if parsed, err := parseServerURL(table.URL); err != nil {
+	parsed, err := parseServerURL(table.URL)
+	if err != nil {
 		return nil, err
 	} else if parsed.Scheme != "https" && !isLoopback(parsed.Hostname()) {
 		return nil, fmt.Errorf("url is %q, expected https", table.URL)
@@ -54,10 +55,25 @@ func newIssuer(config *Config, name string, table IssuerConfig) (*issuer, error)
 	if err := cmp.Or(subjectErr, scopeErr, err); err != nil {
 		return nil, err
 	}
+	tokenPath := config.ResolvePath(table.TokenFile)
+	if tokenPath != "" {
+		if _, err := readToken(tokenPath); err != nil {
+			return nil, fmt.Errorf("token_file: %w", err)
+		}
+	}
 	limiter := rate.NewLimiter(issuerRequestsPerSecond, issuerRequestBurst)
 	sendRequest := func(request *http.Request) (*http.Response, error) {
 		if err := limiter.Wait(request.Context()); err != nil {
 			return nil, err
+		}
+		// An API server names its key set by its own address. Only a private CA shows that another address is the same server.
+		if target := request.URL; tokenPath != "" && (target.Scheme == parsed.Scheme && target.Host == parsed.Host || target.Scheme == "https" && table.CAFile != "") {
+			token, err := readToken(tokenPath) // The file is read each time, so that its token can be rotated.
+			if err != nil {
+				return nil, fmt.Errorf("token_file: %w", err)
+			}
+			request = request.Clone(request.Context())
+			request.Header.Set("Authorization", "Bearer "+token)
 		}
 		return transport.RoundTrip(request)
 	}

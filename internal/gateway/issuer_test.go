@@ -111,3 +111,27 @@ func TestWithdrawnKeyExpiresWithItsKeySet(t *testing.T) {
 	require.ErrorContains(t, authenticateKey(keys[0]), "unauthenticated: failed to verify signature")
 	require.NoError(t, authenticateKey(keys[1]))
 }
+
+func TestIssuerTokenReachesOnlyTheIssuer(t *testing.T) {
+	t.Parallel()
+	var otherHeader atomic.Value
+	other := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		otherHeader.Store(request.Header.Get("Authorization"))
+		fmt.Fprint(response, `{"keys":[]}`)
+	}))
+	defer other.Close()
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("Authorization") != "Bearer "+annToken {
+			response.WriteHeader(http.StatusForbidden)
+		}
+		fmt.Fprintf(response, `{"issuer":"http://%s","jwks_uri":%q}`, request.Host, other.URL)
+	}))
+	defer server.Close()
+	config, table := &Config{Directory: t.TempDir()}, IssuerConfig{URL: server.URL, Audience: "declog", Scope: `["*"]`}
+	writeTokenFiles(t, config.Directory)
+	_, err := require.Value(newIssuer(config, "prod", table)).fetchKeys()
+	require.ErrorContains(t, err, "403")
+	table.TokenFile = "ann.token"
+	require.Value(require.Value(newIssuer(config, "prod", table)).fetchKeys())
+	requireEqual(t, otherHeader.Load(), any(""))
+}

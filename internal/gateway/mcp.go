@@ -61,7 +61,7 @@ func (g *Gateway) addMCPServer(name string, config ServerConfig) error {
 	})
 	// DNS rebinding gains nothing without a token, and the protection against it would refuse a proxy on the same host.
 	options := &mcp.StreamableHTTPOptions{Stateless: true, JSONResponse: true, DisableLocalhostProtection: true, MaxRequestBodyBytes: maxRequestBytes}
-	g.addRoute("mcp/"+name, "", mcp.NewStreamableHTTPHandler(func(*http.Request) *mcp.Server { return server }, options))
+	g.addRoute("mcp/"+name, "", &cancelHandler{next: mcp.NewStreamableHTTPHandler(func(*http.Request) *mcp.Server { return server }, options)})
 	return nil
 }
 
@@ -79,7 +79,7 @@ func listTools(e *exchange, upstream *mcpUpstream) (tools []*mcp.Tool, err error
 	if answer := e.finishExchange(err); answer != nil {
 		return nil, &jsonrpc.Error{Code: jsonrpc.CodeInternalError, Message: upstream.paths.maskAnswer(answer).Error()}
 	}
-	return tools, nil
+	return upstream.paths.maskTools(tools)
 }
 
 // answerToolCall returns the gateway's own answers as tool errors, because clients show those to the model.
@@ -98,7 +98,7 @@ func answerToolCall(e *exchange, upstream *mcpUpstream, parameters *mcp.CallTool
 		}
 		return &mcp.CallToolResult{Meta: meta, IsError: true, Content: []mcp.Content{&mcp.TextContent{Text: upstream.paths.maskAnswer(answer).Error()}}}, nil
 	}
-	if upstream.paths.maskToolErrors(response); response.protocolError != nil {
+	if upstream.paths.maskToolResponse(response); response.protocolError != nil {
 		return nil, response.protocolError
 	}
 	meta := mcp.Meta{}
@@ -142,6 +142,11 @@ func executeToolCall(e *exchange, upstream *mcpUpstream, parameters *mcp.CallToo
 		}
 	}
 	err = e.executeCall(mapped, func(ctx context.Context) (_ outcome, err error) {
+		if mapped != nil {
+			if err := e.checkCanceled(waitCtx); err != nil {
+				return outcome{}, err
+			}
+		}
 		if response, err = upstream.callTool(ctx, tool.name, input); err != nil {
 			return outcome{}, err
 		}

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -127,4 +129,38 @@ func TestOnlyACallThatReachedNoTransportCountsAsNotSent(t *testing.T) {
 	session.Close()
 	_, err := callInSession(t.Context(), session, "write", input)
 	require.ErrorIs(t, err, errNotSent)
+}
+
+func TestCanceledMCPCallIsNotForwarded(t *testing.T) {
+	for name, hasSession := range map[string]bool{"at its instance": false, "at another instance": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newMCPFixture(t, "")
+			var sessionID string
+			sendMessage := func(target *instance, members string) http.Header {
+				request := require.Value(http.NewRequestWithContext(t.Context(), http.MethodPost, target.baseURL+"/mcp/files", strings.NewReader(`{"jsonrpc":"2.0",`+members+`}`)))
+				request.Header = http.Header{
+					"Authorization": {"Bearer " + annToken}, "Content-Type": {"application/json"}, "Accept": {"application/json, text/event-stream"}, sessionHeader: {sessionID},
+				}
+				response, err := httpClient.Do(request)
+				require.NoError(t, err)
+				require.NoError(t, response.Body.Close())
+				return response.Header
+			}
+			addServer := func(config *Config) {
+				config.MCP = map[string]ServerConfig{"files": {URL: f.remote.URL, Tools: map[string]ToolConfig{"write": {Resource: `"` + f.prefix + `/approved"`}}}}
+			}
+			var receiver *instance
+			gateway := f.startFaultyInstance(&faultyCluster{editEvidence: func(*bundle.Bundle) {
+				sendMessage(receiver, `"method":"notifications/cancelled","params":{"requestId":1}`)
+			}}, addServer)
+			if receiver = gateway; hasSession {
+				receiver = f.startFaultyInstance(&faultyCluster{}, addServer)
+				sessionID = sendMessage(receiver, `"id":0,"method":"initialize","params":{"protocolVersion":"2025-11-25"}`).Get(sessionHeader)
+			}
+			for expectedCount := range 2 {
+				sendMessage(gateway, fmt.Sprintf(`"id":%d,"method":"tools/call","params":{"name":"write"}`, expectedCount+1))
+				requireEqual(t, len(f.listForwarded()), expectedCount)
+			}
+		})
+	}
 }

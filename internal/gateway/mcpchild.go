@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
@@ -70,6 +71,8 @@ type childConnection struct {
 	input, output     *os.File
 	lines             *bufio.Reader
 	writeSlot, exited chan struct{}
+	// responseCopies has the *responseCopy of each running tool call by its jsonrpc.ID.
+	responseCopies sync.Map
 }
 
 func (c *childConnection) SessionID() string { return "" }
@@ -83,10 +86,19 @@ func (c *childConnection) Read(context.Context) (jsonrpc.Message, error) {
 		}
 		if !isOversized {
 			if message, err := jsonrpc.DecodeMessage(line); err == nil {
+				c.copyResponse(message, line)
 				return message, nil
 			}
 		} else if id, isFound := findResponseID(line); isFound {
 			return &jsonrpc.Response{ID: id, Error: fmt.Errorf("the response exceeds the limit of %d bytes", mcp.DefaultMaxLineLength)}, nil
+		}
+	}
+}
+
+func (c *childConnection) copyResponse(message jsonrpc.Message, line []byte) {
+	if response, isResponse := message.(*jsonrpc.Response); isResponse {
+		if target, isFound := c.responseCopies.LoadAndDelete(response.ID); isFound {
+			_, _ = target.(*responseCopy).Write(line) // It cannot fail.
 		}
 	}
 }
@@ -130,6 +142,10 @@ func (c *childConnection) Write(ctx context.Context, message jsonrpc.Message) er
 		return err
 	}
 	markWritten(ctx)
+	if request, isRequest := message.(*jsonrpc.Request); isRequest && request.IsCall() && getResponseCopy(ctx) != nil {
+		c.responseCopies.Store(request.ID, getResponseCopy(ctx))
+		context.AfterFunc(ctx, func() { c.responseCopies.Delete(request.ID) })
+	}
 	written := make(chan error, 1)
 	go func() {
 		defer func() { <-c.writeSlot }()

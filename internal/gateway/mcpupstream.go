@@ -27,6 +27,8 @@ const (
 	minConnectInterval = time.Second
 	// From parameterHeadersVersion on, a call needs HTTP headers that the SDK derives from the tools that its session has listed.
 	parameterHeadersVersion = "2026-07-28"
+	// lastHandshakeVersion is the last protocol version whose sessions begin with initialize.
+	lastHandshakeVersion = "2025-11-25"
 )
 
 var (
@@ -68,12 +70,14 @@ func newMCPUpstream(g *Gateway, name string, config ServerConfig) (*mcpUpstream,
 	u := &mcpUpstream{name: name, tools: tools, pipeline: g.pipeline, timeout: convertSeconds(g.config.UpstreamTimeoutSeconds), isRemote: config.URL != ""}
 	u.paths = &pathTranslator{}
 	if baseURL, err := parseServerURL(config.URL); err == nil {
-		u.paths = newPathTranslator(baseURL, "/mcp/"+name)
+		if u.paths, err = configurePathTranslator(baseURL, "/mcp/"+name, config.SecretPath); err != nil {
+			return nil, err
+		}
 	}
 	switch {
 	case u.isRemote && len(config.Command)+len(config.Environment) == 0:
 		u.newTransport, err = prepareHTTPTransport(&g.config, config)
-	case len(config.Command) > 0 && config.URL+config.CAFile+config.TokenFile == "" && len(config.Headers) == 0:
+	case len(config.Command) > 0 && config.URL+config.CAFile+config.TokenFile == "" && len(config.Headers) == 0 && config.SecretPath == nil:
 		u.newTransport, err = prepareCommandTransport(&g.config, config)
 	default:
 		err = errors.New("expected either command, optionally with environment, or url, optionally with headers, token_file and ca_file")
@@ -91,6 +95,8 @@ func prepareHTTPTransport(config *Config, server ServerConfig) (func() mcp.Trans
 		response, err := transport.RoundTrip(request)
 		if err == nil && response.StatusCode >= http.StatusMultipleChoices && request.GetBody != nil {
 			discardUnrelatedError(request, response)
+		} else if target := getResponseCopy(request.Context()); err == nil && target != nil {
+			response.Body = target.wrapBody(response.Body)
 		}
 		return response, err
 	})
@@ -139,7 +145,14 @@ func prepareCommandTransport(config *Config, server ServerConfig) (func() mcp.Tr
 func (u *mcpUpstream) connectClient(ctx context.Context) (*mcp.ClientSession, error) {
 	// The SDK would repeat a call whose result asks for more input.
 	options := &mcp.ClientOptions{Capabilities: &mcp.ClientCapabilities{}, MultiRoundTrip: &mcp.MultiRoundTripOptions{Disabled: true}}
-	return mcp.NewClient(getImplementation(), options).Connect(ctx, u.newTransport(), nil)
+	client := mcp.NewClient(getImplementation(), options)
+	if !u.isRemote { // A child of an earlier protocol version may exit on any other first request, or ignore it. A later one answers initialize with an error.
+		session, err := client.Connect(ctx, u.newTransport(), &mcp.ClientSessionOptions{ProtocolVersion: lastHandshakeVersion})
+		if rpcErr, isRPCError := errors.AsType[*jsonrpc.Error](err); !isRPCError || slices.Contains(transportErrorCodes, rpcErr.Code) {
+			return session, err
+		}
+	}
+	return client.Connect(ctx, u.newTransport(), nil)
 }
 
 // useSession calls use with the child's session, or with a new one of a remote server, because the SDK fails all calls of a session with the error of one.
@@ -318,6 +331,8 @@ func markWritten(ctx context.Context) {
 
 func callInSession(ctx context.Context, session *mcp.ClientSession, name string, input arguments) (toolResponse, error) {
 	var isWritten atomic.Bool
+	received := &responseCopy{}
+	ctx = context.WithValue(ctx, responseCopyKey{}, received)
 	result, err := session.CallTool(context.WithValue(ctx, writeFlagKey{}, &isWritten), &mcp.CallToolParams{Name: name, Arguments: stdjson.RawMessage(input.canonical)})
 	switch rpcErr, isRPCError := errors.AsType[*jsonrpc.Error](err); {
 	case err != nil && !isWritten.Load():
@@ -329,6 +344,8 @@ func callInSession(ctx context.Context, session *mcp.ClientSession, name string,
 	case err == nil && result.NeedsInput():
 		result = &mcp.CallToolResult{}
 		result.SetError(errors.New("the tool asks for further input, which the gateway does not forward because the decision does not cover it"))
+	case err == nil:
+		result, err = received.decodeResult()
 	}
 	return toolResponse{result: result}, err
 }

@@ -18,6 +18,8 @@ type origin struct {
 	// connection ends when the caller disconnects.
 	connection context.Context
 	arrivedAt  time.Time
+	// sessionCalls has the request's MCP calls, if another instance can receive their cancellation.
+	sessionCalls []*runningCall
 	// waitTime after arrivedAt, a call that is not forwarded gets an answer.
 	waitTime time.Duration
 }

@@ -1,8 +1,8 @@
 package gateway
 
 import (
-	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -11,12 +11,10 @@ import (
 	"strings"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
+	"github.com/tidwall/gjson"
 )
 
 // The path of an upstream server's URL can be a credential, and responses quote it.
-
-// maxMaskedBodyBytes limits the body of a response in which pathTranslator masks tokens.
-const maxMaskedBodyBytes = 16 << 20
 
 var (
 	// relayedHeaders omits those that could give the caller an upstream session, such as Set-Cookie.
@@ -38,6 +36,20 @@ type pathTranslator struct {
 func newPathTranslator(baseURL *url.URL, gatewayPath string) *pathTranslator {
 	tokens := slices.DeleteFunc(tokenPattern.FindAllString(baseURL.Path, -1), func(text string) bool { return len(text) < 20 && !strings.ContainsAny(text, "0123456789") })
 	return &pathTranslator{baseURL: baseURL, gatewayPath: gatewayPath, tokens: tokens}
+}
+
+// configurePathTranslator takes the setting secret_path. Masking an identifier would alter results, and relaying a credential would leak it.
+func configurePathTranslator(baseURL *url.URL, gatewayPath string, isSecret *bool) (*pathTranslator, error) {
+	t := newPathTranslator(baseURL, gatewayPath)
+	switch {
+	case isSecret == nil && len(t.tokens) > 0:
+		return nil, errors.New("the path of url may have a credential; set secret_path to true to mask it in all responses, or to false if callers may see it")
+	case isSecret != nil && *isSecret && len(t.tokens) == 0:
+		return nil, errors.New("secret_path is true, but the path of url has no token of 8 characters with a digit, or of 20 without one")
+	case isSecret != nil && !*isSecret:
+		t.tokens = nil
+	}
+	return t, nil
 }
 
 // translateReference returns the gateway's path for a URL below the server's. It masks the tokens in all other text.
@@ -74,29 +86,38 @@ func (t *pathTranslator) maskAnswer(a *answer) *answer {
 	return &masked
 }
 
-// maskToolErrors does not alter a successful result.
-func (t *pathTranslator) maskToolErrors(response toolResponse) {
+func (t *pathTranslator) maskTools(tools []*mcp.Tool) (masked []*mcp.Tool, _ error) {
+	if len(t.tokens) == 0 {
+		return tools, nil
+	}
+	encoded, err := json.Marshal(tools)
+	if err != nil {
+		return nil, err
+	}
+	err = json.Unmarshal([]byte(t.maskTokens(string(encoded))), &masked)
+	return masked, err
+}
+
+func (t *pathTranslator) maskToolResponse(response toolResponse) {
 	if failure := response.protocolError; failure != nil {
 		failure.Message, failure.Data = t.maskTokens(failure.Message), []byte(t.maskTokens(string(failure.Data)))
 		if !json.Valid(failure.Data) { // A token was a number.
 			failure.Data = nil
 		}
-	} else if response.result.IsError && len(t.tokens) > 0 {
-		*response.result = *t.maskErrorResult(response.result)
+	} else if len(t.tokens) > 0 {
+		*response.result = *t.maskResult(response.result)
 	}
 }
 
-// maskErrorResult masks all members of result. It keeps only the text content if masking invalidates the JSON, as in a number.
-func (t *pathTranslator) maskErrorResult(result *mcp.CallToolResult) *mcp.CallToolResult {
-	masked := &mcp.CallToolResult{}
-	if encoded, err := json.Marshal(result); err == nil && json.Unmarshal([]byte(t.maskTokens(string(encoded))), masked) == nil {
+// maskResult masks all members of result. It keeps only the text content if masking invalidates the JSON, as in a number.
+func (t *pathTranslator) maskResult(result *mcp.CallToolResult) *mcp.CallToolResult {
+	encoded, _ := json.Marshal(result) // It was decoded from JSON.
+	if masked, err := decodeToolResult([]byte(t.maskTokens(string(encoded)))); err == nil {
 		return masked
 	}
-	masked = &mcp.CallToolResult{IsError: true, Content: []mcp.Content{}}
-	for _, content := range result.Content {
-		if text, isText := content.(*mcp.TextContent); isText {
-			masked.Content = append(masked.Content, &mcp.TextContent{Text: t.maskTokens(text.Text)})
-		}
+	masked := &mcp.CallToolResult{IsError: result.IsError, Content: []mcp.Content{}}
+	for _, text := range gjson.GetBytes(encoded, `content.#(type=="text")#.text`).Array() {
+		masked.Content = append(masked.Content, &mcp.TextContent{Text: t.maskTokens(text.Str)})
 	}
 	return masked
 }
@@ -118,16 +139,25 @@ func (t *pathTranslator) copyHeaders(destination, upstream http.Header) {
 	}
 }
 
-// copyBody does not alter a result. Error pages and redirects often quote the request's path.
-func (t *pathTranslator) copyBody(destination io.Writer, upstream *http.Response) error {
-	var body io.Reader = upstream.Body
-	if upstream.StatusCode >= http.StatusMultipleChoices && len(t.tokens) > 0 {
-		content, err := io.ReadAll(http.MaxBytesReader(nil, upstream.Body, maxMaskedBodyBytes))
-		if err != nil {
+// copyBody holds back the end of each part, in which a token can begin.
+func (t *pathTranslator) copyBody(destination io.Writer, body io.Reader) error {
+	if len(t.tokens) == 0 {
+		_, err := io.Copy(destination, body)
+		return err
+	}
+	var pending string
+	for part := make([]byte, 32<<10); ; {
+		byteCount, readErr := body.Read(part)
+		pending = t.maskTokens(pending + string(part[:byteCount]))
+		end := max(len(pending)-len(t.baseURL.Path), 0)
+		if errors.Is(readErr, io.EOF) {
+			end = len(pending)
+		} else if readErr != nil {
+			return readErr
+		}
+		if _, err := io.WriteString(destination, pending[:end]); err != nil || readErr != nil {
 			return err
 		}
-		body = bytes.NewBufferString(t.maskTokens(string(content)))
+		pending = pending[end:]
 	}
-	_, err := io.Copy(destination, body)
-	return err
 }

@@ -8,8 +8,8 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/iotest"
 
-	"github.com/modelcontextprotocol/go-sdk/mcp"
 	"github.com/tidwall/gjson"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -45,7 +45,7 @@ func TestMCPErrorsOmitThePathOfTheServerURL(t *testing.T) {
 	}))
 	t.Cleanup(remote.Close)
 	gateway := f.startFaultyInstance(&faultyCluster{}, func(config *Config) {
-		config.MCP = map[string]ServerConfig{"files": {URL: remote.URL + "/" + pathToken, ReadOnly: []string{"read", "fail"}}}
+		config.MCP = map[string]ServerConfig{"files": {URL: remote.URL + "/" + pathToken, SecretPath: new(true), ReadOnly: []string{"read", "fail"}}}
 	})
 	for _, members := range []string{`"method":"tools/list"`, `"method":"tools/call","params":{"name":"read"}`, `"method":"tools/call","params":{"name":"fail"}`} {
 		request := httptest.NewRequest(http.MethodPost, "/mcp/files", strings.NewReader(`{"jsonrpc":"2.0","id":1,`+members+`}`))
@@ -70,7 +70,7 @@ func TestLinkParametersOmitThePathOfTheServerURL(t *testing.T) {
 	}
 }
 
-func TestEachMemberOfAToolErrorOmitsThePathOfTheServerURL(t *testing.T) {
+func TestEachMemberOfAToolResultOmitsThePathOfTheServerURL(t *testing.T) {
 	const token = "123456789"
 	paths := newPathTranslator(require.Value(parseServerURL("https://a.example/"+token)), "/mcp/files")
 	for members, expected := range map[string]string{
@@ -78,13 +78,37 @@ func TestEachMemberOfAToolErrorOmitsThePathOfTheServerURL(t *testing.T) {
 		`"isError":true,"_meta":{"path":"/TOKEN"}`:                                                         `{"path":"/REDACTED"}`,
 		`"isError":true,"content":[{"type":"resource_link","name":"log","uri":"https://a.example/TOKEN"}]`: "a.example/REDACTED",
 		`"isError":true,"content":[{"type":"text","text":"at TOKEN"}],"structuredContent":{"id":TOKEN}`:    "at REDACTED",
-		`"structuredContent":{"path":"/TOKEN"}`:                                                            token,
+		`"structuredContent":{"path":"/TOKEN","id":9007199254740993}`:                                      `{"path":"/REDACTED","id":9007199254740993}`,
 	} {
-		result := &mcp.CallToolResult{}
-		require.NoError(t, json.Unmarshal([]byte("{"+strings.ReplaceAll(members, "TOKEN", token)+"}"), result))
-		paths.maskToolErrors(toolResponse{result: result})
-		if actual := string(require.Value(json.Marshal(result))); !strings.Contains(actual, expected) || strings.Contains(actual, token) == result.IsError {
-			t.Errorf("the result {%s} becomes %s, expected %s and no token in an error", members, actual, expected)
+		result := require.Value(decodeToolResult([]byte("{" + strings.ReplaceAll(members, "TOKEN", token) + "}")))
+		paths.maskToolResponse(toolResponse{result: result})
+		if actual := string(require.Value(json.Marshal(result))); !strings.Contains(actual, expected) || strings.Contains(actual, token) {
+			t.Errorf("the result {%s} becomes %s, expected %s and no token", members, actual, expected)
 		}
 	}
+}
+
+func TestSuccessfulBodyOmitsOnlyASecretPath(t *testing.T) {
+	f := newFixture(t)
+	f.onUpstreamRequest = func(response http.ResponseWriter, request *http.Request) { fmt.Fprint(response, request.URL.Path) }
+	for isSecret, expected := range map[bool]string{true: "/base/REDACTED/files/a", false: "/base/" + pathToken + "/files/a"} {
+		gateway := f.startFaultyInstance(&faultyCluster{}, func(config *Config) {
+			server := config.HTTP["api"]
+			server.URL, server.SecretPath = server.URL+"/"+pathToken, &isSecret
+			config.HTTP["api"] = server
+		})
+		requireEqual(t, gateway.requireStatus(statusForwarded, "GET /files/a").body, expected)
+	}
+}
+
+func TestPathWithATokenMustBeDeclared(t *testing.T) {
+	baseURL := require.Value(parseServerURL("https://a.example/" + pathToken))
+	_, err := configurePathTranslator(baseURL, "/http/a", nil)
+	require.ErrorContains(t, err, "set secret_path")
+	require.Value(configurePathTranslator(require.Value(parseServerURL("https://a.example/v1")), "/http/a", nil))
+
+	var masked strings.Builder
+	body := strings.Repeat("text "+pathToken, 3)
+	require.NoError(t, require.Value(configurePathTranslator(baseURL, "/http/a", new(true))).copyBody(&masked, iotest.OneByteReader(strings.NewReader(body))))
+	requireEqual(t, masked.String(), strings.Repeat("text REDACTED", 3))
 }

@@ -103,7 +103,7 @@ func TestResponseOmitsThePathOfTheServerURL(t *testing.T) {
 	}
 	gateway := f.startFaultyInstance(&faultyCluster{}, func(config *Config) {
 		server := config.HTTP["api"]
-		server.URL = f.upstream.URL + basePath
+		server.URL, server.SecretPath = f.upstream.URL+basePath, new(true)
 		config.HTTP["api"] = server
 	})
 	for location, expected := range map[string]string{
