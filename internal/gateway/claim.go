@@ -29,7 +29,8 @@ func (e *exchange) claimAuthorization(ctx context.Context, authorization *verify
 		if err == nil {
 			e.authorization, e.grant = authorization, answer
 			return nil
-		} else if answer == nil && ctx.Err() != nil {
+		}
+		if answer == nil && ctx.Err() != nil {
 			break
 		} else if answer == nil || answer.CheckAccepted() == nil {
 			return err

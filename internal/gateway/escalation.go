@@ -67,7 +67,8 @@ func (e *exchange) hasLaterCommit(ctx context.Context, escalation *verify.Decisi
 			break
 		} else if err != nil {
 			return false, err
-		} else if commit.Entry.GetHeight() >= escalation.Entry.GetDecision().GetFirstHeight() && commit.CheckChange(e.call.change) == nil {
+		}
+		if commit.Entry.GetHeight() >= escalation.Entry.GetDecision().GetFirstHeight() && commit.CheckChange(e.call.change) == nil {
 			e.evidence = nil
 			return true, nil
 		}
