@@ -42,9 +42,10 @@ type Loop struct {
 }
 
 // Start starts a loop and its workers.
-func Start() *Loop { return startWithClock(clock.StartStopwatch()) }
+func Start() *Loop { return StartWithClock(clock.StartStopwatch()) }
 
-func startWithClock(getElapsed func() time.Duration) *Loop {
+// StartWithClock is Start with another source of GetElapsed, such as the fake clock of a test.
+func StartWithClock(getElapsed func() time.Duration) *Loop {
 	l := &Loop{getElapsed: getElapsed, wakeup: make(chan struct{}, 1), stopped: make(chan struct{}), observe: func(Interval, time.Duration) {}}
 	coreCount := runtime.GOMAXPROCS(0)
 	// Go polls the network promptly only on an idle core, so evidence must leave one to ordering.

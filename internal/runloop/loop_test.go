@@ -14,7 +14,7 @@ import (
 func runWithLoop(t *testing.T, test func(*testing.T, *Loop)) {
 	synctest.Test(t, func(t *testing.T) {
 		startTime := time.Now()
-		loop := startWithClock(func() time.Duration { return time.Since(startTime) })
+		loop := StartWithClock(func() time.Duration { return time.Since(startTime) })
 		defer loop.Wait()
 		defer loop.Stop()
 		test(t, loop)

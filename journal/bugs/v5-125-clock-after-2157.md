@@ -7,3 +7,5 @@ A model that checked a record of requests found it, with two of four clocks in 2
 **Fix.** Both use `clock.StartStopwatch`, which reads the runtime's monotonic clock through `go:linkname`. A system call was rejected, because the loop reads the time for every message. Refusing to start would not cover an epoch change at such a date.
 
 **Test.** `TestElapsedTimeIgnoresAStepOfTheWallClock`. It can step the wall clock only forward. The script `record/clock-past-2157-stops-log-until-restart` steps it back.
+
+The fix first broke a test in another package that runs a loop under a fake clock. Such tests now pass their clock to `StartWithClock`.

@@ -32,7 +32,8 @@ func TestFaultsBlockPeersAndDelayOnlyEvidence(t *testing.T) {
 	injected, err := parseFaults(&pb.Faults{BlockedPeers: []uint32{1}, EvidenceDelayMs: 2000}, 3)
 	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
-		r := &recorder{loop: runloop.Start()}
+		startTime := time.Now()
+		r := &recorder{loop: runloop.StartWithClock(func() time.Duration { return time.Since(startTime) })}
 		network := newFaultyNetwork(r, r.loop, 3, func() *faults { return injected })
 		network.handler = r
 		ballot := &pb.PeerMessage{Body: &pb.PeerMessage_Ballot{Ballot: &pb.SignedBallot{}}}
@@ -79,7 +80,8 @@ func (r *orderRecorder) HandleMessage(_ int, message *pb.PeerMessage) {
 func TestLossDelaysMessagesInOrderAndIgnoredPeersStillReceive(t *testing.T) {
 	injected := require.Value(parseFaults(&pb.Faults{IgnoredPeers: []uint32{1}, NetworkDelayMs: 50, LossRate: 0.5}, 2))
 	synctest.Test(t, func(t *testing.T) {
-		r := &orderRecorder{recorder: &recorder{loop: runloop.Start()}}
+		startTime := time.Now()
+		r := &orderRecorder{recorder: &recorder{loop: runloop.StartWithClock(func() time.Duration { return time.Since(startTime) })}}
 		network := newFaultyNetwork(r, r.loop, 2, func() *faults { return injected })
 		network.handler = r
 		sent := make([]*pb.PeerMessage, 100)

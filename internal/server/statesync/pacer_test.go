@@ -12,7 +12,8 @@ import (
 func TestReadsArePacedPerPeer(t *testing.T) {
 	const peerCount, duration, readBytes = 65, 10 * time.Second, 1 << 20
 	synctest.Test(t, func(t *testing.T) {
-		loop := runloop.Start()
+		startTime := time.Now()
+		loop := runloop.StartWithClock(func() time.Duration { return time.Since(startTime) })
 		pacer := newReadPacer(loop, peerCount)
 		read := func() int { return readBytes }
 		floodBytes := 0
