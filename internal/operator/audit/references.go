@@ -26,6 +26,9 @@ const (
 	denialSearchTime   = 24 * time.Hour
 )
 
+// maxExaminedRefusals bounds the search for a refusal of another spelling of a resource.
+const maxExaminedRefusals = 2000
+
 // References is what later entries say about a decision, apart from its execution.
 type References struct {
 	// Resolution is the entry in which operators approved or denied an escalation.
@@ -140,7 +143,14 @@ func fetchFirstWithdrawal(ctx context.Context, cluster *client.Client, authoriza
 func fetchWithdrawal(ctx context.Context, cluster *client.Client, authorization *verify.Decision) (*pb.ClaimRecord, error) {
 	var entries []*pb.Entry
 	endTimeMs := authorization.GetExecuteBy().UnixMilli() + 1
-	for _, search := range startOutcomeSearches(ctx, cluster, authorization.Index, endTimeMs, pb.Outcome_OUTCOME_SUSPENDED, pb.Outcome_OUTCOME_CONFIGURED) {
+	// Operators may have changed the configuration between the admission of a proposal and its commit.
+	configurations, firstIndex := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_CONFIGURED, EndTimeMs: endTimeMs}, authorization.Index
+	if signed := authorization.Entry.GetDecision().GetSignedProposal(); signed != nil {
+		configurations.FirstTimeMs = max(signed.GetExpiresAtMs()-authorization.Configuration.Parameters.GetMaxProposalLifetimeMs(), 0)
+		firstIndex = authorization.Entry.GetConfiguration().GetEntryIndex()
+	}
+	searches := startOutcomeSearches(ctx, cluster, authorization.Index, endTimeMs, pb.Outcome_OUTCOME_SUSPENDED)
+	for _, search := range append(searches, startSearch(ctx, cluster, configurations, firstIndex)) {
 		for found, err := range search {
 			if err != nil {
 				return nil, err
@@ -173,10 +183,13 @@ func fetchWithdrawal(ctx context.Context, cluster *client.Client, authorization 
 	return findDenial(isVersion3), err
 }
 
-// fetchSingleWithdrawal returns the denial that an operator's withdrawal or a later refusal before the execute-by time causes, or nil.
+// fetchSingleWithdrawal returns the denial that an operator's withdrawal or a refusal before the execute-by time causes, or nil.
 func fetchSingleWithdrawal(ctx context.Context, cluster *client.Client, authorization *verify.Decision) (*pb.ClaimRecord, error) {
-	endTimeMs, change := authorization.GetExecuteBy().UnixMilli()+1, authorization.GetProposal().GetChange()
-	refusals := startSearch(ctx, cluster, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_REFUSED, Resource: change.GetResource(), EndTimeMs: endTimeMs}, authorization.Index)
+	endTimeMs := authorization.GetExecuteBy().UnixMilli() + 1
+	getRefusal := sync.OnceValues(func() (*pb.ClaimRecord, error) {
+		return fetchWithdrawalByRefusal(ctx, cluster, authorization, endTimeMs)
+	})
+	go getRefusal() //nolint:errcheck // The call below returns the result.
 	for found, err := range cluster.Search(ctx, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_WITHDRAWN, EndTimeMs: endTimeMs}, authorization.Index) {
 		if err != nil {
 			return nil, err
@@ -184,18 +197,40 @@ func fetchSingleWithdrawal(ctx context.Context, cluster *client.Client, authoriz
 			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_WITHDRAWN, DeniedIndex: authorization.Index, WithdrawalIndex: &found.Index}, nil
 		}
 	}
-	decided := authorization
-	for refusal, err := range refusals {
-		if resolution := decided.GetAction().GetResolution(); err == nil && resolution != nil {
-			decided, err = cluster.GetByIndex(ctx, resolution.GetEscalationIndex())
-		}
-		if err != nil {
-			return nil, err
-		}
-		if isWithdrawn, err := checkWithdrawalByRefusal(ctx, cluster, decided, refusal); err != nil {
-			return nil, err
-		} else if isWithdrawn {
-			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_REFUSED, DeniedIndex: authorization.Index, WithdrawalIndex: &refusal.Index}, nil
+	return getRefusal()
+}
+
+// fetchWithdrawalByRefusal returns the denial that a refusal before endTimeMs causes, or nil.
+func fetchWithdrawalByRefusal(ctx context.Context, cluster *client.Client, authorization *verify.Decision, endTimeMs int64) (_ *pb.ClaimRecord, err error) {
+	decided, firstIndex, firstTimeMs := authorization, uint64(0), int64(0)
+	if resolution := authorization.GetAction().GetResolution(); resolution == nil {
+		firstTimeMs = ledger.FindFirstObjectionTimeMs(decided)
+	} else if decided, err = cluster.GetByIndex(ctx, resolution.GetEscalationIndex()); err == nil {
+		firstIndex = decided.Index
+	} else {
+		return nil, err
+	}
+	// No index relates the spellings of a resource, so the second search is of all refusals, and bounded.
+	resources := []string{decided.GetProposal().GetChange().GetResource(), ""}
+	var searches []searchResults
+	for _, resource := range resources {
+		query := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_REFUSED, Resource: resource, FirstTimeMs: firstTimeMs, EndTimeMs: endTimeMs}
+		searches = append(searches, startSearch(ctx, cluster, query, firstIndex))
+	}
+	for number, search := range searches {
+		examinedCount := 0
+		for refusal, err := range search {
+			if err != nil {
+				return nil, err
+			}
+			if examinedCount++; resources[number] == "" && examinedCount > maxExaminedRefusals {
+				return nil, fmt.Errorf("the search for a refusal of another spelling of the resource stopped at entry %d, after %d results", refusal.Index, maxExaminedRefusals)
+			}
+			if isWithdrawn, err := checkWithdrawalByRefusal(ctx, cluster, decided, refusal); err != nil {
+				return nil, err
+			} else if isWithdrawn {
+				return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_REFUSED, DeniedIndex: authorization.Index, WithdrawalIndex: &refusal.Index}, nil
+			}
 		}
 	}
 	return nil, nil

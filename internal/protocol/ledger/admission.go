@@ -129,13 +129,21 @@ func (l *Ledger) checkKey(source *pb.Proposal, proposalID, keyID signing.Digest)
 	return nil
 }
 
-func (l *Ledger) checkExpiry(signed *pb.SignedProposal) error {
-	expiresAtMs, lifetimeMs := signed.GetExpiresAtMs(), l.log.Parameters.GetMaxProposalLifetimeMs()
-	if expiresAtMs <= l.timeMs {
-		return fmt.Errorf("%w: expires_at_ms is %d and ledger time is %d", ErrExpired, expiresAtMs, l.timeMs)
+// CheckLifetime returns ErrExpired or ErrExpiryTooLate unless a ledger at timeMs accepts a signature that expires at expiresAtMs.
+func CheckLifetime(parameters *pb.Parameters, expiresAtMs, timeMs int64) error {
+	if expiresAtMs <= timeMs {
+		return fmt.Errorf("%w: expires_at_ms is %d and ledger time is %d", ErrExpired, expiresAtMs, timeMs)
 	}
-	if expiresAtMs-l.timeMs > lifetimeMs {
-		return fmt.Errorf("%w: expires_at_ms is %d ms after ledger time, limit is %d", ErrExpiryTooLate, expiresAtMs-l.timeMs, lifetimeMs)
+	if lifetimeMs := parameters.GetMaxProposalLifetimeMs(); expiresAtMs-timeMs > lifetimeMs {
+		return fmt.Errorf("%w: expires_at_ms is %d ms after ledger time, limit is %d", ErrExpiryTooLate, expiresAtMs-timeMs, lifetimeMs)
+	}
+	return nil
+}
+
+func (l *Ledger) checkExpiry(signed *pb.SignedProposal) error {
+	expiresAtMs := signed.GetExpiresAtMs()
+	if err := CheckLifetime(l.log.Parameters, expiresAtMs, l.timeMs); err != nil {
+		return err
 	}
 	if l.getRules().TracksCorrections { // Once real time reaches a corrected period, every new signature has a revoked expiry.
 		return nil

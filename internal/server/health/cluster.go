@@ -49,7 +49,7 @@ type Cluster struct {
 
 // CollectCluster asks every endpoint for its status, and then reads the configuration. Each step has the given timeout.
 func CollectCluster(ctx context.Context, source Source, timeout time.Duration) *Cluster {
-	c := &Cluster{}
+	c, askedAt := &Cluster{}, time.Now()
 	var addresses []string
 	for c.Log != source.GetLatestEpoch() { // A new epoch changes the endpoints.
 		c.Log, addresses = source.GetLatestEpoch(), source.GetEndpoints()
@@ -74,7 +74,7 @@ func CollectCluster(ctx context.Context, source Source, timeout time.Duration) *
 		return c
 	}
 	slices.SortStableFunc(answers, func(a, b *pb.GetStatusResponse) int { return cmp.Compare(a.GetHeight(), b.GetHeight()) })
-	c.Reference = answers[len(answers)/2]
+	c.Reference, c.observedProblems = answers[len(answers)/2], append(c.observedProblems, c.listClockProblems(askedAt)...)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	state, err := source.GetReportedGovernance(ctx)

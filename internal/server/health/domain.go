@@ -85,9 +85,8 @@ func (a assessor) assessDomain(source *genesis.Domain) Domain {
 		domain.sufficientWaiver = findSufficientWaiver(domain, rule)
 	}
 	domain.State, domain.Cause, domain.NextStep = a.selectState(domain, source.Rule)
-	if obligation := a.findUnattestable(source); obligation != nil && domain.State == DomainActive {
-		domain.State, domain.Cause = DomainBlocked, fmt.Sprintf("no attestor of obligation %s is registered: %s", obligation.GetName(), strings.Join(obligation.GetAttestors(), ", "))
-		domain.NextStep = "sign `declog governance draft --register-attestor NAME=KEY`"
+	if cause, nextStep := a.findObstacle(source); cause != "" && (domain.State == DomainActive || domain.State == DomainFailing) {
+		domain.State, domain.Cause, domain.NextStep = DomainBlocked, cause, nextStep
 	}
 	return domain
 }
@@ -119,6 +118,10 @@ func (a assessor) selectState(domain Domain, rule *policy.Rule) (state, cause, n
 	case a.state.FindSuspension(domain.Name) != nil:
 		return DomainSuspended, "it commits nothing until operators resume it",
 			fmt.Sprintf("remove the cause in entry %d, and sign `declog governance draft --resume %s`", a.state.FindSuspension(domain.Name).GetEntryIndex(), domain.Name)
+	case a.status.GetArchive().GetHotWindowFull():
+		return DomainUnavailable, "the hot window is full, so no proposal is admitted", "repair the object stores, or raise hot_window_bytes"
+	case a.status.GetEpochEnding():
+		return DomainUnavailable, "the epoch is ending, so no proposal is admitted", "wait for the next epoch, and start its new validators"
 	case a.state.Log.FindDomain(domain.Name).IsObserved:
 		return DomainObserved, "nothing commits, and gateways pass its calls", "draw and label a sample, and install a profile; see `declog sample --help`"
 	case rule == nil:
@@ -129,10 +132,6 @@ func (a assessor) selectState(domain Domain, rule *policy.Rule) (state, cause, n
 		return DomainUncalibrated, rule.GetDefect().Error(), "give each lineage and source one spelling, then " + calibrateStep
 	case !rule.IsInForce(a.status.GetLedgerTimeMs()):
 		return DomainExpired, "its profile expired at " + formatTime(domain.ProfileExpiresAtMs), calibrateStep
-	case a.status.GetArchive().GetHotWindowFull():
-		return DomainUnavailable, "the hot window is full, so no proposal is admitted", "repair the object stores, or raise hot_window_bytes"
-	case a.status.GetEpochEnding():
-		return DomainUnavailable, "the epoch is ending, so no proposal is admitted", "wait for the next epoch, and start its new validators"
 	case domain.Margin < 0:
 		return DomainBlocked, fmt.Sprintf("the validators that are not excluded, respond and have a working judge weigh %d, and the threshold is %d",
 			rule.SumWeight(domain.usable), domain.Threshold), a.describeUnblocking(domain)
