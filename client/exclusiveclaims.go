@@ -33,8 +33,8 @@ func (c *Client) SubmitExclusiveClaim(ctx context.Context, request ExclusiveClai
 
 // ClaimExclusively is ClaimOnce with an exclusive options.ClaimID, which must be unused or have its last entry at previousIndex.
 // A nil decision claims only the ID. It returns the log's answer even with an error, if there is one.
-func (c *Client) ClaimExclusively(ctx context.Context, options verify.GateOptions, decision *verify.Decision, previousIndex *uint64) (*verify.Decision, error) {
-	request := ExclusiveClaim{Kind: pb.ClaimKind_CLAIM_KIND_ACQUIRE, ClaimID: options.ClaimID, PreviousIndex: previousIndex}
+func (c *Client) ClaimExclusively(ctx context.Context, options verify.GateOptions, decision *verify.Decision, previousIndex *uint64, note string) (*verify.Decision, error) {
+	request := ExclusiveClaim{Kind: pb.ClaimKind_CLAIM_KIND_ACQUIRE, ClaimID: options.ClaimID, PreviousIndex: previousIndex, Note: note}
 	var decisions []*verify.Decision
 	if decision != nil {
 		decisions, request.EntryIndexes = []*verify.Decision{decision}, []uint64{decision.Index}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -55,16 +56,24 @@ func (e *exchange) authorizeCall(ctx context.Context) error {
 		}
 		next = getSuccessor(known, 1)
 	}
-	for generationCount := 1; ; generationCount++ {
+	for proposalCount, undelayedCount := 1, 0; ; proposalCount++ {
 		decision, err := e.decideGeneration(ctx, next)
 		if err != nil {
 			return err
 		}
-		err = e.advanceGeneration(ctx, decision)
-		if !errors.Is(err, errEnded) {
+		earlier := e.conflict.record
+		if err = e.advanceGeneration(ctx, decision); !errors.Is(err, errEnded) {
 			return err
-		} else if generationCount == maxGenerationsPerRequest {
-			return newEntryAnswer(statusPending, decision, "%d proposals of this call authorized nothing, so repeat the same call later; the last %v", generationCount, err)
+		}
+		var mayContinue bool
+		if e.conflict.record != earlier && e.conflict.delay > 0 {
+			mayContinue = time.Since(e.arrivedAt)+e.conflict.delay < e.waitTime*3/4 && waitForDelay(ctx, e.conflict.delay)
+		} else {
+			undelayedCount++
+			mayContinue = undelayedCount < maxGenerationsPerRequest
+		}
+		if !mayContinue {
+			return newEntryAnswer(statusPending, decision, "%d proposals of this call authorized nothing, so repeat the same call later; the last %v", proposalCount, err)
 		}
 		next = getSuccessor(decision, 1)
 	}

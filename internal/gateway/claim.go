@@ -18,6 +18,7 @@ const (
 	// No claim starts in the last 1/claimReserveDivisor of the wait, because one that is granted too late costs two entries.
 	claimReserveDivisor = 8
 	firstPollDelay      = 50 * time.Millisecond
+	firstConflictDelay  = time.Second
 )
 
 // claimAuthorization returns nil only if the log has granted the claim of this request. authorization is nil in an observed domain.
@@ -48,6 +49,9 @@ func (e *exchange) claimAuthorization(ctx context.Context, authorization *verify
 		case state.last != nil: // The next claim follows that entry.
 		case denial == pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_UNAPPLIED || denial == pb.ClaimDenial_CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED:
 			cause, _, _ = strings.Cut(answer.CheckAccepted().Error(), ";") // The rest is advice for the user of a gate.
+			if blockingIndex := answer.Entry.GetClaim().BlockingIndex; blockingIndex != nil && delay == firstPollDelay {
+				e.closeAbandonedClaim(ctx, *blockingIndex)
+			}
 			waitForDelay(ctx, delay)
 			delay *= 3 // Each denial is an entry.
 		default:
@@ -117,6 +121,8 @@ func (e *exchange) answerDenial(ctx context.Context, authorization, answer *veri
 type conflict struct {
 	manifest *pb.Manifest
 	record   *pb.ClaimRecord
+	// delay precedes the next proposal. It is 0 unless the previous one had the same denial, as it has if the other change's result is dated in the future.
+	delay time.Duration
 }
 
 // isConflictPermanent reports whether the request's previous proposal had the same denial, and an attestation that can cause it
@@ -130,6 +136,7 @@ func (e *exchange) isConflictPermanent(ctx context.Context, authorization *verif
 	if earlier.record.GetDenial() != record.GetDenial() || earlier.record.GetBlockingIndex() != record.GetBlockingIndex() {
 		return false
 	}
+	e.conflict.delay = max(firstConflictDelay, 2*earlier.delay)
 	isOfEqualChange := record.BlockingIndex == nil
 	if !isOfEqualChange {
 		blocking, err := e.cluster.GetByIndex(ctx, record.GetBlockingIndex())
@@ -157,7 +164,7 @@ func (e *exchange) requestClaim(ctx context.Context, authorization *verify.Decis
 	claim := startTask(context.Background(), &e.tasks, noTimeout, func(context.Context) (*verify.Decision, error) {
 		ctx, cancel := e.outlastShutdown()
 		defer cancel()
-		return e.cluster.ClaimExclusively(ctx, options, authorization, previousIndex)
+		return e.cluster.ClaimExclusively(ctx, options, authorization, previousIndex, e.call.getGrantNote())
 	})
 	answer, err := claim.waitForValue(ctx)
 	if err != nil {

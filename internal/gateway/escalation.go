@@ -63,7 +63,7 @@ func (e *exchange) hasLaterCommit(ctx context.Context, escalation *verify.Decisi
 	firstTimeMs := escalation.Entry.GetLedgerTimeMs() - escalation.Configuration.Parameters.GetMaxProposalLifetimeMs()
 	query := &pb.SearchQuery{Resource: e.call.change.GetResource(), Outcome: pb.Outcome_OUTCOME_COMMITTED, FirstTimeMs: firstTimeMs}
 	for commit, err := range e.cluster.Search(ctx, query, 0) {
-		if errors.Is(err, client.ErrIncompleteSearch) {
+		if errors.Is(err, client.ErrIncompleteSearch) || errors.Is(err, client.ErrInvalid) { // A query cannot name every resource.
 			break
 		} else if err != nil {
 			return false, err
@@ -86,7 +86,7 @@ func (p *pipeline) indexEscalation(escalation *verify.Decision) {
 	}
 }
 
-// followEscalations indexes the escalations of all instances before validators evict their keys, because operators may need days.
+// followEscalations indexes the escalations and withdrawn commits of all instances before validators evict their keys, because operators may need days.
 // It closes loaded after its first search.
 func (p *pipeline) followEscalations(clientName string, loaded chan<- struct{}) {
 	interval := min(time.Duration(p.cluster.GetLog().GetIdempotencyWindowMs())*time.Millisecond/4, maxIndexInterval)
@@ -98,28 +98,55 @@ func (p *pipeline) followEscalations(clientName string, loaded chan<- struct{}) 
 }
 
 // searchEscalations returns the index at which the next search begins.
-func (p *pipeline) searchEscalations(clientName string, nextIndex uint64) uint64 {
-	logSize, _ := p.cluster.GetLogSize(p.lifetime) // Without it, the next search repeats a part of this one.
-	query := &pb.SearchQuery{Client: clientName, Outcome: pb.Outcome_OUTCOME_ESCALATED}
-	if nextIndex == 0 {
-		if logSize == 0 {
-			return 0
-		}
-		latest, err := p.cluster.WaitByIndex(p.lifetime, logSize-1) // A local clock that is ahead would hide escalations.
-		if err != nil {
-			return 0
-		}
-		query.FirstTimeMs = max(min(latest.Entry.GetLedgerTimeMs(), time.Now().UnixMilli())-retryWindow.Milliseconds(), 0)
+func (p *pipeline) searchEscalations(clientName string, firstIndex uint64) uint64 {
+	logSize, err := p.cluster.GetLogSize(p.lifetime)
+	if err == nil && logSize > firstIndex {
+		err = p.indexEntries(clientName, firstIndex, logSize-1)
 	}
-	for escalation, err := range p.cluster.Search(p.lifetime, query, nextIndex) {
-		if errors.Is(err, client.ErrIncompleteSearch) || p.lifetime.Err() != nil {
-			break
-		} else if err != nil {
-			p.logger.Warn("search for escalations failed, so a late retry may escalate again", "error", err)
-			return nextIndex
-		}
-		p.indexEscalation(escalation)
-		nextIndex = escalation.Index + 1
+	if err == nil {
+		return max(firstIndex, logSize)
+	} else if p.lifetime.Err() == nil {
+		p.logger.Warn("search for escalations failed, so a late retry may escalate again", "error", err)
 	}
-	return max(nextIndex, logSize)
+	return firstIndex
+}
+
+// indexEntries covers at least the entries from firstIndex to lastIndex that are within retryWindow.
+func (p *pipeline) indexEntries(clientName string, firstIndex, lastIndex uint64) error {
+	last, err := p.cluster.WaitByIndex(p.lifetime, lastIndex) // A local clock that is ahead would hide entries.
+	if err != nil {
+		return err
+	}
+	firstTimeMs := max(min(last.Entry.GetLedgerTimeMs(), time.Now().UnixMilli())-retryWindow.Milliseconds(), 0)
+	for _, query := range []*pb.SearchQuery{{Client: clientName, Outcome: pb.Outcome_OUTCOME_ESCALATED}, {Outcome: pb.Outcome_OUTCOME_WITHDRAWN}, {Outcome: pb.Outcome_OUTCOME_LABELLED}} {
+		query.FirstTimeMs = firstTimeMs
+		for found, err := range p.cluster.Search(p.lifetime, query, firstIndex) {
+			if errors.Is(err, client.ErrIncompleteSearch) {
+				break
+			} else if err != nil {
+				return err
+			}
+			if found, err = p.findIndexedDecision(found); err != nil {
+				return err
+			} else if found != nil && found.GetProposal().GetClient() == clientName {
+				p.indexEscalation(found)
+			}
+		}
+	}
+	return nil
+}
+
+// findIndexedDecision returns entry if it is an escalation, the commit that it withdraws, or nil.
+func (p *pipeline) findIndexedDecision(entry *verify.Decision) (*verify.Decision, error) {
+	action := entry.Entry.GetGovernance().GetAction()
+	if action == nil {
+		return entry, nil
+	} else if action.GetWithdrawal() == nil && !action.GetLabel().GetHarmful() {
+		return nil, nil
+	}
+	target, err := p.cluster.GetByIndex(p.lifetime, max(action.GetWithdrawal().GetEntryIndex(), action.GetLabel().GetEntryIndex()))
+	if errors.Is(err, client.ErrNotFound) || err == nil && target.Outcome != pb.Outcome_OUTCOME_COMMITTED {
+		return nil, nil
+	}
+	return target, err
 }

@@ -117,14 +117,7 @@ func (e *exchange) isRetryOf(result *verify.Decision) bool {
 // examineOpenGrant returns errRepeatable, or else an answer that wraps errNoResult.
 func (e *exchange) examineOpenGrant(ctx context.Context, grant *verify.Decision) error {
 	unknown := fmt.Errorf("%w: %w", errNoResult, newUnknownAnswer(grant, "an earlier request has claimed this call, and its result is not recorded"))
-	if e.call.effectTimeout == 0 {
-		return unknown
-	}
-	// The margin covers the lag of the grant's ledger time.
-	if margin := time.Duration(grant.Configuration.Parameters.GetMaxProposalLifetimeMs()/2) * time.Millisecond; e.getAge(grant) > e.call.effectTimeout+margin {
-		_, _ = e.cluster.SubmitExclusiveClaim(ctx, buildResult(grant, outcome{kind: pb.ClaimKind_CLAIM_KIND_ENDED, note: "its holder has recorded no result"})) // The next query shows the effect.
-		return unknown
-	}
+	e.closeIfAbandoned(ctx, grant)
 	for first, count := grant, 1; e.call.isIdempotent && count < maxRepeatedGrants && e.getAge(first) < e.call.effectTimeout; count++ {
 		var earlier *verify.Decision
 		if index := first.GetClaim().PreviousIndex; index != nil {

@@ -97,7 +97,7 @@ func TestNegativeAnswerNeedsTheStateOfTheCall(t *testing.T) {
 	gateway.requireStatus(statusForwarded, approvedCall)
 }
 
-func TestOtherFactsDoNotEndAWithdrawal(t *testing.T) {
+func TestNeitherOtherFactsNorAnEvictionEndAWithdrawal(t *testing.T) {
 	f := newFixture(t)
 	f.startFaultyInstance(&faultyCluster{dropsClaims: true}, nil).requireStatus(statusUnavailable, approvedCall)
 	f.withdrawEntry(f.requireCounts(1, 0)[0].Index)
@@ -107,6 +107,7 @@ func TestOtherFactsDoNotEndAWithdrawal(t *testing.T) {
 		f.startAttestor(pattern)
 		requireText(t, gateway.requireStatus(statusRefused, approvedCall).body, "withdrawn by an operator")
 	}
+	requireText(t, f.startFaultyInstance(&faultyCluster{keySuffix: ":later"}, nil).requireStatus(statusRefused, approvedCall).body, "withdrawn by an operator")
 	f.requireCounts(1, 0)
 }
 
@@ -214,6 +215,43 @@ func TestRepeatedConflictsLeaveTheCallPending(t *testing.T) {
 	}}, nil)
 	requireText(t, gateway.requireStatus(statusPending, approvedCall).body, "authorized nothing")
 	gateway.requireStatus(statusForwarded, approvedCall)
+}
+
+// Evidence from before a result has the effect of a result that a fast clock has dated.
+func TestRepeatedConflictWithOneChangeIsAwaited(t *testing.T) {
+	f := newFixture(t)
+	var outdated []*bundle.Bundle
+	other := f.startInstance()
+	gateway := f.startFaultyInstance(&faultyCluster{editEvidence: func(evidence *bundle.Bundle) {
+		if outdated == nil {
+			change := f.requireCounts(1, 1)[0].GetProposal().GetChange()
+			for number := range maxGenerationsPerRequest {
+				outdated = append(outdated, require.Value(f.admin.CollectEvidence(t.Context(), change, "ann", bundle.Item{Name: callItemName, Kind: "call", Content: fmt.Append(nil, number)})))
+				time.Sleep(2 * time.Millisecond) // Each has another date.
+			}
+			f.waitForResult(other.requireStatus(statusForwarded, approvedCall, "Idempotency-Key: second").entry)
+		}
+		if len(outdated) > 0 {
+			*evidence, outdated = *outdated[0], outdated[1:]
+		}
+	}}, nil)
+	f.waitForResult(other.requireStatus(statusForwarded, approvedCall, "Idempotency-Key: first").entry)
+	gateway.requireStatus(statusForwarded, approvedCall)
+}
+
+func TestAbandonedClaimWithAnEffectTimeoutIsClosed(t *testing.T) {
+	for name, key := range map[string]string{"by a dependent call": "other", "by an equal call": "default"} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.startFaultyInstance(&faultyCluster{dropsClaims: true}, nil).requireStatus(statusUnavailable, approvedCall)
+			commit := f.requireCounts(1, 0)[0]
+			admitted := &call{change: commit.GetProposal().GetChange(), idempotencyKey: "default", effectTimeout: time.Nanosecond}
+			require.Value(f.admin.ClaimExclusively(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: admitted.getClaimID()}, commit, nil, admitted.getGrantNote()))
+			gateway := f.startFaultyInstance(&faultyCluster{ledgerTimeMargin: -time.Second}, nil)
+			require.Value(gateway.sendRequest(t.Context(), approvedCall, "Idempotency-Key: "+key, "Prefer: wait=20"))
+			requireEqual(t, f.findLastClaim(commit.Index).Outcome, pb.Outcome_OUTCOME_UNCONFIRMED)
+		})
+	}
 }
 
 func TestUsedApprovalIsRefused(t *testing.T) {

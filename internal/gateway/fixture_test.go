@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -242,6 +243,8 @@ type faultyCluster struct {
 	evictionCount *atomic.Int64
 	afterClaim    func()
 	editEvidence  func(*bundle.Bundle)
+	// ledgerTimeMargin replaces that of the instance unless it is 0.
+	ledgerTimeMargin time.Duration
 	// injectFault runs before and after each submission, claim, query and result. Its error replaces the step or its answer.
 	injectFault func(kind pb.ClaimKind, isAfter bool) error
 }
@@ -292,14 +295,14 @@ func (c *faultyCluster) SubmitDetached(ctx context.Context, request client.Reque
 	return c.Client.SubmitDetached(ctx, request)
 }
 
-func (c *faultyCluster) ClaimExclusively(ctx context.Context, options verify.GateOptions, decision *verify.Decision, previousIndex *uint64) (*verify.Decision, error) {
+func (c *faultyCluster) ClaimExclusively(ctx context.Context, options verify.GateOptions, decision *verify.Decision, previousIndex *uint64, note string) (*verify.Decision, error) {
 	if c.dropsClaims {
 		return nil, context.DeadlineExceeded
 	} else if c.afterClaim != nil {
 		defer c.afterClaim()
 	}
 	return c.runStep(pb.ClaimKind_CLAIM_KIND_ACQUIRE, func() (*verify.Decision, error) {
-		return c.Client.ClaimExclusively(ctx, options, decision, previousIndex)
+		return c.Client.ClaimExclusively(ctx, options, decision, previousIndex, note)
 	})
 }
 
@@ -331,6 +334,7 @@ func (f *fixture) startFaultyInstance(cluster *faultyCluster, editConfig func(*C
 	if cluster.dropsResults || cluster.injectFault != nil {
 		g.pipeline.shutdownTimeout = 0
 	}
+	g.pipeline.ledgerTimeMargin = cmp.Or(cluster.ledgerTimeMargin, g.pipeline.ledgerTimeMargin)
 	cluster.Client = require.Value(client.Open(f.clientConfig))
 	require.NoError(f.t, g.Connect(f.t.Context(), cluster, f.clientConfig.Client))
 	ctx, cancel := context.WithCancel(context.Background())

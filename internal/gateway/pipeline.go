@@ -26,7 +26,7 @@ type Cluster interface {
 	CollectEvidence(ctx context.Context, change *pb.Change, caller string, ownItems ...bundle.Item) (*bundle.Bundle, error)
 	Submit(ctx context.Context, request client.Request) (*verify.Decision, error)
 	SubmitDetached(ctx context.Context, request client.Request) (signing.Digest, error)
-	ClaimExclusively(ctx context.Context, options verify.GateOptions, decision *verify.Decision, previousIndex *uint64) (*verify.Decision, error)
+	ClaimExclusively(ctx context.Context, options verify.GateOptions, decision *verify.Decision, previousIndex *uint64, note string) (*verify.Decision, error)
 	SubmitExclusiveClaim(ctx context.Context, request client.ExclusiveClaim) (*verify.Decision, error)
 
 	GetRecentByKey(ctx context.Context, key string) (*verify.Decision, error)
@@ -58,13 +58,15 @@ type pipeline struct {
 	background sync.WaitGroup
 	// shutdownTimeout is how long a closing gateway still tries to record a result.
 	shutdownTimeout time.Duration
+	// ledgerTimeMargin covers the time by which the entry of a grant can be dated too early.
+	ledgerTimeMargin time.Duration
 	// admission is read-locked by each admitted request until its answer. A handler can outlast its HTTP/2 connection, for which alone the server waits.
 	admission sync.RWMutex
 	isClosed  bool
 
 	// generations has the latest generation that this instance has seen of a call.
 	generations *lru.Cache[callID, generation]
-	// escalations has the index of a call's latest escalation, which can outlast its idempotency key.
+	// escalations has the index of a call's latest escalation or withdrawn commit, which can outlast its idempotency key.
 	escalations *lru.Cache[callID, uint64]
 	// refusedFacts has the result of hashFacts by the index of a refusal.
 	refusedFacts *lru.Cache[uint64, signing.Digest]
@@ -76,7 +78,7 @@ type pipeline struct {
 func newPipeline(lifetime context.Context, config *Config, logger *slog.Logger) *pipeline {
 	return &pipeline{
 		allowsSimulation: config.AllowSimulation, limiter: &limiter{limits: config.Limits, usages: map[string]*usage{}},
-		metrics: newMetrics(), logger: logger, lifetime: lifetime, shutdownTimeout: 2 * time.Minute,
+		metrics: newMetrics(), logger: logger, lifetime: lifetime, shutdownTimeout: 2 * time.Minute, ledgerTimeMargin: time.Minute,
 		generations: newCache[callID, generation](cachedCallCount), escalations: newCache[callID, uint64](cachedEscalationCount),
 		refusedFacts: newCache[uint64, signing.Digest](cachedCallCount),
 		submissions:  map[generation]*task[*verify.Decision]{},

@@ -140,7 +140,7 @@ func TestCrashBeforeTheRecordNeverForwardsTwice(t *testing.T) {
 			if _, err := f.admin.ClaimOnce(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: claimID}, commit); !errors.Is(err, verify.ErrClaimed) {
 				t.Fatalf("the second claim has the error %v", err)
 			}
-			_, err := f.admin.ClaimExclusively(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: claimID}, commit, nil)
+			_, err := f.admin.ClaimExclusively(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: claimID}, commit, nil, "")
 			require.ErrorIs(t, err, verify.ErrClaimed)
 			for _, target := range []*instance{survivor, crashed} {
 				requireEqual(t, target.requireStatusAfterWait(statusUnknown, claimID, approvedCall).entry, entry)

@@ -14,7 +14,7 @@
 
 **Not chosen.** Removing the times from the records would revive holds that their own source has lifted.
 
-**Still open,** each with a test that is expected to fail. An MCP call is forwarded after `notifications/cancelled`, because the gateway has no session in which to find it. A role with `nonResourceURLs: ["*"]` meets `role_permissions`, which needs a revision of that policy.
+The canceled MCP call has [its own file](v5-134-canceled-mcp-call.md).
 
 **`nonResourceURLs` is fixed.** `role_permissions` looked only at `resources`. A ClusterRoleBinding may now grant only the paths of a list, which has discovery, health checks and metrics; refusing only `*` would still pass `/logs/*`. A RoleBinding cannot grant such paths, so it is not affected.
 The test is `TestClusterRoleBindingGrantsOnlyListedNonResourceURLs`. A running log needs the new policy.

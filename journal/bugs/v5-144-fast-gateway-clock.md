@@ -8,6 +8,8 @@
 
 **Fix.** The gateway answers `pending`, [as for any conflict that new evidence ends](v5-148-conflicting-calls-refused.md). The ledger still dates the result by the fast clock, because it cannot tell a holder that is ahead from validators that are behind (V5-36).
 
-**Test.** `TestRepeatedConflictsLeaveTheCallPending`.
+That alone left a call `pending` after three proposals within milliseconds, under a skew of 2 s. So a request whose proposals get the same denial twice now pauses for 1 s, 2 s and so on, until three quarters of its wait.
 
-**Cost.** Each request within the skew makes three proposals.
+**Tests.** `TestRepeatedConflictsLeaveTheCallPending`, `TestRepeatedConflictWithOneChangeIsAwaited`.
+
+**Cost.** A request within the skew makes up to five proposals with the default wait.

@@ -7,8 +7,9 @@
 **Cause.** Only a claim revealed the withdrawal, and the check of the current facts came first and ended the proposal.
 
 **Fix.** A query names the authorization, and gets the denial that a claim would get. The gateway queries before it checks the facts, and again if they fail.
+The eviction of the call's first key hid a withdrawn commit too. Each instance now indexes those with the escalations, at its start and then at least once a minute.
 
-**Test.** `TestOtherFactsDoNotEndAWithdrawal`.
+**Test.** `TestNeitherOtherFactsNorAnEvictionEndAWithdrawal`.
 
 **Cost.** One entry for each such retry.
 
