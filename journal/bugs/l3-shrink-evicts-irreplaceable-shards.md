@@ -31,10 +31,22 @@ Once its window is full, such a validator stops following the log until its own 
 The first fix let that validator exceed its window without a bound. A model that tested it filled a disk of three windows, after which the store did not open, even with the object store repaired.
 No other window fills in this case, so nothing paused admission. The pause now holds even if the others need the validator. It cannot become permanent, because the upload that ends it needs no further block. The test now also checks the window and the return.
 
-## What remains
+## The loss with two validators down
 
 The same model showed the loss with two *validators* down after the shrink, and the departed ones too. The other five evict what they have archived, two of them lose their disks, and the segment has 3 of 4 objects.
-The returning validators still have their hot shards, but did not build their objects from them.
+The returning validators still had their hot shards, but did not build their objects from them.
 
-Suspending all eviction until the segments tolerate `t` losses was considered and not built. A silent validator counts as holding nothing, so `t` ordinary faults soon after a completed shrink would pause admission, unless each validator recorded that the tolerance was once reached.
-One that had missed that moment would then grow alone, or stop and serve no blocks to those whose return it awaits. Rebuilding the object from the hot shard, without the sealed header, looks like the sounder fix.
+**Cause.** An object needs its segment's header, and three objects do not restore that. A validator can compute it from its blocks and entries, with two further inputs, and lacked both:
+
+- The list of rationale bundles was only in the ledger, which drops it at the seal. The returning validator installed a snapshot from after that.
+- The recovery of the header's children looked for the blocks with the segment's own seal only in the hot window, and that validator had skipped them. It also failed because of [V5-210](v5-210-children-recovery-with-rationales.md).
+
+**Fix.** The store keeps the bundles that each block makes durable, as a record that is evicted no earlier than the block. The recovery reads later blocks from the archive.
+
+**A failed attempt.** Every validator suspended its eviction after a shrink until the earlier segments had once tolerated `t` losses. Blocks are still written while admission pauses, and the existing test measured 1.57 windows on disk. That is V5-162 again, on every validator.
+
+**Test.** `TestShrinkWithTwoValidatorsDownSurvivesTwoLostDisks` fails without any one of the three changes. Its first two versions passed without the second, because only every 32nd header has children.
+On processes, `operations/shrink-with-two-validators-down-loses-evidence` failed in one of four runs before the fix.
+
+**Cost.** One small record per block that makes a bundle durable. While a departed validator is silent, each unit of such a segment first waits 10 s for it, so the simulated repair took over a minute.
+A validator that has missed the earlier epoch's last blocks has nothing to build from. The departed validators' disks are then needed, and `member handover` does not release them.

@@ -54,6 +54,8 @@ type Service struct {
 	anchor       *seal.AnchorWriter
 	monitor      *read.Monitor
 	indexer      *index.Indexer
+	// storedBundlesHeight is the endHeight of the latest SetUnsealedRationales.
+	storedBundlesHeight uint64
 }
 
 // NewService returns a Service that resumes from progress, which may be nil.
@@ -106,6 +108,10 @@ func (s *Service) SetCatalog(catalog format.Catalog) { s.env.Catalog.Store(&cata
 // Without a call, the log has no bundles.
 func (s *Service) SetUnsealedRationales(bundles []*pb.RationaleBundle, endHeight uint64) {
 	s.sealer.UnsealedRationales = format.RationaleList{Bundles: bundles, EndHeight: endHeight}
+	if !s.env.IsReadOnly {
+		seal.StoreDurableBundles(s.env, s.sealer.UnsealedRationales, s.storedBundlesHeight)
+		s.storedBundlesHeight = endHeight
+	}
 }
 
 // CheckSeal starts the next segment at once if the catalog has sealed the uploaded one.

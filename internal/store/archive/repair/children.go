@@ -194,6 +194,8 @@ func (c *childrenRecovery) startAtPredecessor(r *read.Reader) (err error) {
 func (c *childrenRecovery) getBlock(r *read.Reader, height uint64) (*pb.Block, error) {
 	if r.Catalog = c.children; height < c.predecessor.GetEndHeight() {
 		r.Catalog = format.Catalog{c.predecessor}
+	} else if height >= c.parent.GetEndHeight() { // A validator that has missed the parent's seal has these blocks only in later segments.
+		r.Catalog = r.Env.GetCatalog()
 	}
 	block, err := r.GetBlock(height)
 	if err != nil {
@@ -219,7 +221,8 @@ func (c *childrenRecovery) scanBlock(r *read.Reader, height uint64) error {
 		}
 		key := acknowledgementKey{log.GetEpoch(), signing.Hash("segment", body.GetSegment())}
 		c.acknowledgers[key] = c.acknowledgers[key].Union(validatorset.New(int(body.GetValidator())))
-		if record := (&pb.Segment{}); c.acknowledgers[key].Count() > log.ByzantineCount && signing.Unmarshal(body.GetSegment(), record) == nil {
+		// The acknowledgements of rationales share the field, and decode as an empty record of segment 0.
+		if record := (&pb.Segment{}); c.acknowledgers[key].Count() > log.ByzantineCount && signing.Unmarshal(body.GetSegment(), record) == nil && record.GetHeader() != nil {
 			c.records[record.GetNumber()] = record
 		}
 	}

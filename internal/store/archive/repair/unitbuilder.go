@@ -177,7 +177,7 @@ func (u *unitBuilder) continueBuild(b *seal.Builder) {
 	var hasMore, lacksChildren bool
 	u.env.Scheduler.RunJob(runloop.PoolDisk, func() {
 		if b.Rationales.EndHeight != format.AllHeights {
-			b.Rationales = format.RationaleList{Bundles: seal.LoadHeaderInputs(u.env, b.Sealed).GetRationaleBundles(), EndHeight: format.AllHeights}
+			b.Rationales = format.RationaleList{Bundles: seal.LoadRationaleBundles(u.env, b.Sealed), EndHeight: format.AllHeights}
 		}
 		// A failure leaves the units absent, and the requester asks another validator.
 		if hasMore, _ = b.AddItems(format.Catalog{b.Sealed}.GetEnd()); b.IsComplete {
