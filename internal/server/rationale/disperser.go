@@ -60,6 +60,9 @@ type Disperser struct {
 	bundleCount  int
 	// lastSpareBundle is the bundleCount up to which bundles get a spare checker.
 	lastSpareBundle int
+	// connected holds the validators that have sent a message since their latest disconnect.
+	// interrupted holds those that may have missed an offer, until they reply to a poll.
+	connected, interrupted validatorset.Set
 }
 
 type dispersal struct {
@@ -76,11 +79,13 @@ type dispersal struct {
 	// sentAt is the time of the first offers. isAcknowledged is set once the ledger has shown an acknowledgement.
 	sentAt         time.Duration
 	isAcknowledged bool
+	// probeAt is the time of the next poll of the interrupted validators, which has no backoff.
+	probeAt time.Duration
 }
 
 // StartDisperser is called on the loop.
 func StartDisperser(config DisperserConfig) *Disperser {
-	d := &Disperser{config: config, coder: newCoder(config.Log)}
+	d := &Disperser{config: config, coder: newCoder(config.Log), connected: validatorset.New(config.Self)}
 	config.Scheduler.RunAfter(tickInterval, d.runTick)
 	return d
 }
@@ -97,10 +102,32 @@ func (d *Disperser) runTick() {
 	switch now := d.config.Scheduler.GetElapsed(); {
 	case d.current != nil && !d.awaitsAcknowledgement(now) && now >= d.current.pollAt:
 		d.pollHolders(now)
+	case d.current != nil && now >= d.current.probeAt:
+		d.current.probeAt = now + minPollInterval
+		for holder := range d.interrupted.All() {
+			d.sendOffer(holder, &pb.RationaleOffer{Bundle: d.current.bundle})
+		}
 	case d.current == nil && !d.isEncoding && now >= d.nextAt:
 		d.startBundle(now)
 	}
 	d.config.Scheduler.RunAfter(tickInterval, d.runTick)
+}
+
+// SetConnected takes each message and each disconnect of a member.
+func (d *Disperser) SetConnected(holder int, isConnected bool) {
+	if isConnected {
+		d.connected.Add(holder)
+		return
+	}
+	d.connected.Remove(holder)
+	if d.interrupted.Add(holder); d.current != nil {
+		d.current.restartPolls(d.config.Scheduler.GetElapsed() + minPollInterval)
+	}
+}
+
+// restartPolls ends the wait for slow rounds and the backoff, because an outage of a holder explains the delay.
+func (c *dispersal) restartPolls(pollAt time.Duration) {
+	c.isAcknowledged, c.pollAt, c.pollInterval = true, min(c.pollAt, pollAt), minPollInterval
 }
 
 // awaitsAcknowledgement also postpones the first poll when the first acknowledgement appears.
@@ -137,8 +164,10 @@ func (d *Disperser) startBundle(now time.Duration) {
 		}, func() {
 			d.current, d.isEncoding, next.pollAt = next, false, d.config.Scheduler.GetElapsed()+minPollInterval
 			if next.sentAt = d.config.Scheduler.GetElapsed(); d.config.GetProgress != nil {
+				d.interrupted = d.interrupted.Union(d.listHolders().Subtract(d.connected))
 				d.unresponsive = d.listHolders().Subtract(d.config.GetProgress(next.bundle.GetEncoding()).Responsive)
 			}
+			next.probeAt = next.pollAt
 			checkers := d.chooseCheckers()
 			d.unresponsive = d.listHolders()
 			for holder := range d.listHolders().All() {
@@ -213,6 +242,11 @@ func (d *Disperser) HandleReply(holder int, reply *pb.RationaleReply) {
 	}
 	if d.unresponsive.Remove(holder); current == nil || !bytes.Equal(reply.GetShardRoot(), getShardRoot(current.bundle)) {
 		return
+	}
+	if d.interrupted.Contains(holder) {
+		if d.interrupted.Remove(holder); reply.GetProgress() == pb.RationaleProgress_RATIONALE_PROGRESS_MISSING {
+			current.restartPolls(d.config.Scheduler.GetElapsed())
+		}
 	}
 	wasPolled := current.polled.Contains(holder)
 	current.polled.Remove(holder)

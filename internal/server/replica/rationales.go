@@ -15,6 +15,12 @@ type rationaleParts struct {
 	finder    *rationale.Finder
 }
 
+func (p rationaleParts) setConnected(peer int, isConnected bool) {
+	if p.disperser != nil {
+		p.disperser.SetConnected(peer, isConnected)
+	}
+}
+
 func sendRationaleMessage(network runloop.Network, peer int, message *pb.RationaleMessage) {
 	network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Rationale{Rationale: message}})
 }

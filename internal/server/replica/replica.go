@@ -273,8 +273,10 @@ func (r *Replica) setConnected(peer int, isConnected bool) {
 	case peer < 0 || peer >= r.config.Log.Committee.GetSize(): // Not a member of the committee.
 	case isConnected:
 		r.transfer.AddPeer(peer)
+		r.rationales.setConnected(peer, true)
 	default:
 		r.transfer.RemovePeer(peer)
+		r.rationales.setConnected(peer, false)
 		r.archive.HandleDisconnect(peer)
 		r.prober.handleDisconnect(peer)
 	}
