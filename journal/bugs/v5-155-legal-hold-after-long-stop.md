@@ -12,4 +12,11 @@ Found by a model that tested the operator's procedures.
 
 **Cost.** A rule of version 5. A hold keeps at least one more record of the catalog.
 
-**Remaining.** A proposal's deadlines also stop while blocks are ordered but too little weight responds. If that lasts longer than the margin, 34 days by default, neither clock covers it. That follows from the code, and was not reproduced.
+## A proposal that is pending for longer than the margin
+
+A proposal's deadlines also stop while blocks are ordered but too little weight responds. Beyond 34 days neither clock covered that. It follows from the code, and was not reproduced on processes.
+
+**Fix.** The margin is no longer the only evidence. From version 5 on, the ledger records a decision whose first block was sealed over half a margin earlier, at most one per subtree of the catalog. Retention keeps that subtree while the decision is held or unexpired, and keeps the blocks of each pending proposal.
+Escalating such a proposal would also bound the time, but would change decisions for the sake of storage.
+
+**Test.** `TestRetentionKeepsTheBlocksOfALongPendingDecision`, whose case of version 4 shows the deletion. **Cost.** One field of the snapshot. A decision from before the upgrade has no record.

@@ -32,6 +32,8 @@ type archiveState struct {
 	// endsSegment is set if the last block granted the requests.
 	endsSegment bool
 	rationales  rationaleState
+	// longDecisions depend on blocks that the retention margin may not cover.
+	longDecisions []*pb.LongDecision
 }
 
 // grantSealRequests decides whether the open segment ends early, and a snapshot follows. Both are otherwise paced by blocks and
@@ -62,6 +64,7 @@ func (l *Ledger) applyAcknowledgements(batch *Batch) {
 		a.configurationIndexes = append(slices.Clip(a.configurationIndexes), version.GetEntryIndex())
 	}
 	l.applyRationaleAcknowledgements(batch)
+	l.trackLongDecisions()
 	for _, record := range batch.Ballots {
 		encoded := record.Ballot.GetSegment()
 		if !record.IsValid || len(encoded) == 0 || len(encoded) > maxAcknowledgementBytes || l.isRationaleAcknowledgement(encoded) {
@@ -150,13 +153,14 @@ func (l *Ledger) pruneCatalog() {
 			segment.GetSealedAtSteadyClockMs() >= heldFromSteadyMs-l.log.GetRetentionMarginMs() ||
 			l.steadyMs-segment.GetSealedAtSteadyClockMs() < parameters.GetRetentionMs()+l.log.GetRetentionMarginMs()
 	})
+	count = l.limitPrunedCount(count, heldIndex)
 	if installedCount, _ := slices.BinarySearch(a.configurationIndexes, a.catalog[count].GetSubtreeFirstIndex()); installedCount > 0 {
 		a.configurationIndexes = a.configurationIndexes[installedCount-1:]
 		for count > 0 && a.catalog[count].GetSubtreeFirstIndex() > a.configurationIndexes[0] {
 			count--
 		}
 	}
-	a.catalog = a.catalog[count:]
+	a.dropSubtrees(count)
 }
 
 // findSteadyClockBefore returns a lower bound of the steady clock at ledger time timeMs: its value at the latest seal that certainly came earlier, or 0.
@@ -174,7 +178,7 @@ func (l *Ledger) buildArchiveState() *pb.ArchiveState {
 	state := &pb.ArchiveState{
 		Catalog: l.archive.catalog, ConfigurationIndexes: l.archive.configurationIndexes,
 		SealRequests: l.archive.sealRequests.Encode(), SealGrantedAtSteadyClockMs: l.archive.sealGrantedAtSteadyMs, EndsSegment: l.archive.endsSegment,
-		Rationales: l.archive.rationales.buildState(),
+		Rationales: l.archive.rationales.buildState(), LongDecisions: l.archive.longDecisions,
 	}
 	for validator := range l.validators {
 		if digest, isFound := l.archive.acknowledgements[validator]; isFound {
@@ -189,7 +193,7 @@ func (l *Ledger) restoreArchiveState(state *pb.ArchiveState) error {
 	l.archive = archiveState{
 		catalog: state.GetCatalog(), configurationIndexes: state.GetConfigurationIndexes(),
 		sealRequests: bitmaps.decodeSet(state.GetSealRequests()), sealGrantedAtSteadyMs: state.GetSealGrantedAtSteadyClockMs(), endsSegment: state.GetEndsSegment(),
-		rationales: restoreRationaleState(state.GetRationales(), bitmaps),
+		rationales: restoreRationaleState(state.GetRationales(), bitmaps), longDecisions: state.GetLongDecisions(),
 	}
 	for _, acknowledgement := range state.GetAcknowledgements() {
 		digest, err := signing.DecodeDigest(acknowledgement.GetDigest())

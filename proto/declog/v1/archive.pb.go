@@ -906,7 +906,9 @@ type ArchiveState struct {
 	// The value of Checkpoint.ends_segment.
 	EndsSegment bool `protobuf:"varint,6,opt,name=ends_segment,json=endsSegment,proto3" json:"ends_segment,omitempty"`
 	// Since version 4.
-	Rationales    *RationaleState `protobuf:"bytes,7,opt,name=rationales,proto3" json:"rationales,omitempty"`
+	Rationales *RationaleState `protobuf:"bytes,7,opt,name=rationales,proto3" json:"rationales,omitempty"`
+	// Since version 5.
+	LongDecisions []*LongDecision `protobuf:"bytes,8,rep,name=long_decisions,json=longDecisions,proto3" json:"long_decisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -990,6 +992,83 @@ func (x *ArchiveState) GetRationales() *RationaleState {
 	return nil
 }
 
+func (x *ArchiveState) GetLongDecisions() []*LongDecision {
+	if x != nil {
+		return x.LongDecisions
+	}
+	return nil
+}
+
+// LongDecision is the latest decision that began in one subtree of the catalog, and came over half of the retention margin after its seal.
+type LongDecision struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	FirstHeight uint64                 `protobuf:"varint,1,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	Index       uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// Ledger time and the steady clock at the decision.
+	TimeMs        int64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	SteadyClockMs int64 `protobuf:"varint,4,opt,name=steady_clock_ms,json=steadyClockMs,proto3" json:"steady_clock_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LongDecision) Reset() {
+	*x = LongDecision{}
+	mi := &file_declog_v1_archive_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LongDecision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LongDecision) ProtoMessage() {}
+
+func (x *LongDecision) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_archive_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LongDecision.ProtoReflect.Descriptor instead.
+func (*LongDecision) Descriptor() ([]byte, []int) {
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *LongDecision) GetFirstHeight() uint64 {
+	if x != nil {
+		return x.FirstHeight
+	}
+	return 0
+}
+
+func (x *LongDecision) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LongDecision) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *LongDecision) GetSteadyClockMs() int64 {
+	if x != nil {
+		return x.SteadyClockMs
+	}
+	return 0
+}
+
 type SegmentAcknowledgement struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Validator uint32                 `protobuf:"varint,1,opt,name=validator,proto3" json:"validator,omitempty"`
@@ -1001,7 +1080,7 @@ type SegmentAcknowledgement struct {
 
 func (x *SegmentAcknowledgement) Reset() {
 	*x = SegmentAcknowledgement{}
-	mi := &file_declog_v1_archive_proto_msgTypes[13]
+	mi := &file_declog_v1_archive_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1092,7 @@ func (x *SegmentAcknowledgement) String() string {
 func (*SegmentAcknowledgement) ProtoMessage() {}
 
 func (x *SegmentAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[13]
+	mi := &file_declog_v1_archive_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1105,7 @@ func (x *SegmentAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentAcknowledgement.ProtoReflect.Descriptor instead.
 func (*SegmentAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SegmentAcknowledgement) GetValidator() uint32 {
@@ -1057,7 +1136,7 @@ type ArchiveMessage struct {
 
 func (x *ArchiveMessage) Reset() {
 	*x = ArchiveMessage{}
-	mi := &file_declog_v1_archive_proto_msgTypes[14]
+	mi := &file_declog_v1_archive_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1148,7 @@ func (x *ArchiveMessage) String() string {
 func (*ArchiveMessage) ProtoMessage() {}
 
 func (x *ArchiveMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[14]
+	mi := &file_declog_v1_archive_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1161,7 @@ func (x *ArchiveMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveMessage.ProtoReflect.Descriptor instead.
 func (*ArchiveMessage) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ArchiveMessage) GetBody() isArchiveMessage_Body {
@@ -1176,7 +1255,7 @@ type SegmentReadRequest struct {
 
 func (x *SegmentReadRequest) Reset() {
 	*x = SegmentReadRequest{}
-	mi := &file_declog_v1_archive_proto_msgTypes[15]
+	mi := &file_declog_v1_archive_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1267,7 @@ func (x *SegmentReadRequest) String() string {
 func (*SegmentReadRequest) ProtoMessage() {}
 
 func (x *SegmentReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[15]
+	mi := &file_declog_v1_archive_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1280,7 @@ func (x *SegmentReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReadRequest.ProtoReflect.Descriptor instead.
 func (*SegmentReadRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SegmentReadRequest) GetRequestId() uint64 {
@@ -1339,7 +1418,7 @@ type SegmentReadResponse struct {
 
 func (x *SegmentReadResponse) Reset() {
 	*x = SegmentReadResponse{}
-	mi := &file_declog_v1_archive_proto_msgTypes[16]
+	mi := &file_declog_v1_archive_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1430,7 @@ func (x *SegmentReadResponse) String() string {
 func (*SegmentReadResponse) ProtoMessage() {}
 
 func (x *SegmentReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[16]
+	mi := &file_declog_v1_archive_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1443,7 @@ func (x *SegmentReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReadResponse.ProtoReflect.Descriptor instead.
 func (*SegmentReadResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SegmentReadResponse) GetRequestId() uint64 {
@@ -1436,7 +1515,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_declog_v1_archive_proto_msgTypes[17]
+	mi := &file_declog_v1_archive_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1527,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[17]
+	mi := &file_declog_v1_archive_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1540,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Holdings) GetMissingSegments() []*IndexRange {
@@ -1530,7 +1609,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_declog_v1_archive_proto_msgTypes[18]
+	mi := &file_declog_v1_archive_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1621,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[18]
+	mi := &file_declog_v1_archive_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1634,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{18}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ArchiveStatus) GetSealedSegments() uint64 {
@@ -1735,7 +1814,7 @@ type IndexManifest struct {
 
 func (x *IndexManifest) Reset() {
 	*x = IndexManifest{}
-	mi := &file_declog_v1_archive_proto_msgTypes[19]
+	mi := &file_declog_v1_archive_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1826,7 @@ func (x *IndexManifest) String() string {
 func (*IndexManifest) ProtoMessage() {}
 
 func (x *IndexManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[19]
+	mi := &file_declog_v1_archive_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1839,7 @@ func (x *IndexManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexManifest.ProtoReflect.Descriptor instead.
 func (*IndexManifest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{19}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IndexManifest) GetVersion() uint32 {
@@ -1814,7 +1893,7 @@ type IndexTable struct {
 
 func (x *IndexTable) Reset() {
 	*x = IndexTable{}
-	mi := &file_declog_v1_archive_proto_msgTypes[20]
+	mi := &file_declog_v1_archive_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1905,7 @@ func (x *IndexTable) String() string {
 func (*IndexTable) ProtoMessage() {}
 
 func (x *IndexTable) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[20]
+	mi := &file_declog_v1_archive_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1918,7 @@ func (x *IndexTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexTable.ProtoReflect.Descriptor instead.
 func (*IndexTable) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{20}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IndexTable) GetLastKey() []byte {
@@ -1888,7 +1967,7 @@ type IndexObjectRequest struct {
 
 func (x *IndexObjectRequest) Reset() {
 	*x = IndexObjectRequest{}
-	mi := &file_declog_v1_archive_proto_msgTypes[21]
+	mi := &file_declog_v1_archive_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1979,7 @@ func (x *IndexObjectRequest) String() string {
 func (*IndexObjectRequest) ProtoMessage() {}
 
 func (x *IndexObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[21]
+	mi := &file_declog_v1_archive_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +1992,7 @@ func (x *IndexObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexObjectRequest.ProtoReflect.Descriptor instead.
 func (*IndexObjectRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{21}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IndexObjectRequest) GetSegments() *IndexRange {
@@ -1968,7 +2047,7 @@ type SearchQuery struct {
 
 func (x *SearchQuery) Reset() {
 	*x = SearchQuery{}
-	mi := &file_declog_v1_archive_proto_msgTypes[22]
+	mi := &file_declog_v1_archive_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2059,7 @@ func (x *SearchQuery) String() string {
 func (*SearchQuery) ProtoMessage() {}
 
 func (x *SearchQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[22]
+	mi := &file_declog_v1_archive_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2072,7 @@ func (x *SearchQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchQuery.ProtoReflect.Descriptor instead.
 func (*SearchQuery) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{22}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SearchQuery) GetProposalId() []byte {
@@ -2183,7 +2262,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"shardCount\x120\n" +
 	"\x14first_attempt_height\x18\x06 \x01(\x04R\x12firstAttemptHeight\"B\n" +
 	"\rRationalePage\x121\n" +
-	"\x06shards\x18\x01 \x03(\v2\x19.declog.v1.RationaleShardR\x06shards\"\x88\x03\n" +
+	"\x06shards\x18\x01 \x03(\v2\x19.declog.v1.RationaleShardR\x06shards\"\xc8\x03\n" +
 	"\fArchiveState\x12,\n" +
 	"\acatalog\x18\x01 \x03(\v2\x12.declog.v1.SegmentR\acatalog\x12M\n" +
 	"\x10acknowledgements\x18\x02 \x03(\v2!.declog.v1.SegmentAcknowledgementR\x10acknowledgements\x123\n" +
@@ -2193,7 +2272,13 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\fends_segment\x18\x06 \x01(\bR\vendsSegment\x129\n" +
 	"\n" +
 	"rationales\x18\a \x01(\v2\x19.declog.v1.RationaleStateR\n" +
-	"rationales\"N\n" +
+	"rationales\x12>\n" +
+	"\x0elong_decisions\x18\b \x03(\v2\x17.declog.v1.LongDecisionR\rlongDecisions\"\x88\x01\n" +
+	"\fLongDecision\x12!\n" +
+	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12&\n" +
+	"\x0fsteady_clock_ms\x18\x04 \x01(\x03R\rsteadyClockMs\"N\n" +
 	"\x16SegmentAcknowledgement\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\rR\tvalidator\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xd6\x01\n" +
@@ -2322,7 +2407,7 @@ func file_declog_v1_archive_proto_rawDescGZIP() []byte {
 	return file_declog_v1_archive_proto_rawDescData
 }
 
-var file_declog_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_declog_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_declog_v1_archive_proto_goTypes = []any{
 	(*Segment)(nil),                // 0: declog.v1.Segment
 	(*Extent)(nil),                 // 1: declog.v1.Extent
@@ -2337,67 +2422,69 @@ var file_declog_v1_archive_proto_goTypes = []any{
 	(*RationaleShard)(nil),         // 10: declog.v1.RationaleShard
 	(*RationalePage)(nil),          // 11: declog.v1.RationalePage
 	(*ArchiveState)(nil),           // 12: declog.v1.ArchiveState
-	(*SegmentAcknowledgement)(nil), // 13: declog.v1.SegmentAcknowledgement
-	(*ArchiveMessage)(nil),         // 14: declog.v1.ArchiveMessage
-	(*SegmentReadRequest)(nil),     // 15: declog.v1.SegmentReadRequest
-	(*SegmentReadResponse)(nil),    // 16: declog.v1.SegmentReadResponse
-	(*Holdings)(nil),               // 17: declog.v1.Holdings
-	(*ArchiveStatus)(nil),          // 18: declog.v1.ArchiveStatus
-	(*IndexManifest)(nil),          // 19: declog.v1.IndexManifest
-	(*IndexTable)(nil),             // 20: declog.v1.IndexTable
-	(*IndexObjectRequest)(nil),     // 21: declog.v1.IndexObjectRequest
-	(*SearchQuery)(nil),            // 22: declog.v1.SearchQuery
-	(*RationaleHeights)(nil),       // 23: declog.v1.RationaleHeights
-	(*Encoding)(nil),               // 24: declog.v1.Encoding
-	(*RationaleBundle)(nil),        // 25: declog.v1.RationaleBundle
-	(*Block)(nil),                  // 26: declog.v1.Block
-	(*Shard)(nil),                  // 27: declog.v1.Shard
-	(*RationaleState)(nil),         // 28: declog.v1.RationaleState
-	(*IndexRange)(nil),             // 29: declog.v1.IndexRange
-	(Outcome)(0),                   // 30: declog.v1.Outcome
+	(*LongDecision)(nil),           // 13: declog.v1.LongDecision
+	(*SegmentAcknowledgement)(nil), // 14: declog.v1.SegmentAcknowledgement
+	(*ArchiveMessage)(nil),         // 15: declog.v1.ArchiveMessage
+	(*SegmentReadRequest)(nil),     // 16: declog.v1.SegmentReadRequest
+	(*SegmentReadResponse)(nil),    // 17: declog.v1.SegmentReadResponse
+	(*Holdings)(nil),               // 18: declog.v1.Holdings
+	(*ArchiveStatus)(nil),          // 19: declog.v1.ArchiveStatus
+	(*IndexManifest)(nil),          // 20: declog.v1.IndexManifest
+	(*IndexTable)(nil),             // 21: declog.v1.IndexTable
+	(*IndexObjectRequest)(nil),     // 22: declog.v1.IndexObjectRequest
+	(*SearchQuery)(nil),            // 23: declog.v1.SearchQuery
+	(*RationaleHeights)(nil),       // 24: declog.v1.RationaleHeights
+	(*Encoding)(nil),               // 25: declog.v1.Encoding
+	(*RationaleBundle)(nil),        // 26: declog.v1.RationaleBundle
+	(*Block)(nil),                  // 27: declog.v1.Block
+	(*Shard)(nil),                  // 28: declog.v1.Shard
+	(*RationaleState)(nil),         // 29: declog.v1.RationaleState
+	(*IndexRange)(nil),             // 30: declog.v1.IndexRange
+	(Outcome)(0),                   // 31: declog.v1.Outcome
 }
 var file_declog_v1_archive_proto_depIdxs = []int32{
 	1,  // 0: declog.v1.Segment.header:type_name -> declog.v1.Extent
 	2,  // 1: declog.v1.Segment.nodes:type_name -> declog.v1.TreeNode
-	23, // 2: declog.v1.Segment.subtree_rationale_heights:type_name -> declog.v1.RationaleHeights
-	24, // 3: declog.v1.Extent.encoding:type_name -> declog.v1.Encoding
+	24, // 2: declog.v1.Segment.subtree_rationale_heights:type_name -> declog.v1.RationaleHeights
+	25, // 3: declog.v1.Extent.encoding:type_name -> declog.v1.Encoding
 	0,  // 4: declog.v1.SegmentHeader.children:type_name -> declog.v1.Segment
 	4,  // 5: declog.v1.SegmentHeader.entry_stripes:type_name -> declog.v1.EntryStripe
 	5,  // 6: declog.v1.SegmentHeader.block_stripes:type_name -> declog.v1.BlockStripe
 	1,  // 7: declog.v1.SegmentHeader.filters:type_name -> declog.v1.Extent
-	25, // 8: declog.v1.SegmentHeader.rationale_bundles:type_name -> declog.v1.RationaleBundle
+	26, // 8: declog.v1.SegmentHeader.rationale_bundles:type_name -> declog.v1.RationaleBundle
 	1,  // 9: declog.v1.EntryStripe.entries:type_name -> declog.v1.Extent
 	2,  // 10: declog.v1.EntryStripe.nodes:type_name -> declog.v1.TreeNode
 	1,  // 11: declog.v1.BlockStripe.blocks:type_name -> declog.v1.Extent
-	26, // 12: declog.v1.BlockList.blocks:type_name -> declog.v1.Block
+	27, // 12: declog.v1.BlockList.blocks:type_name -> declog.v1.Block
 	0,  // 13: declog.v1.SegmentTrailer.segment:type_name -> declog.v1.Segment
-	24, // 14: declog.v1.RationaleShard.encoding:type_name -> declog.v1.Encoding
-	27, // 15: declog.v1.RationaleShard.shard:type_name -> declog.v1.Shard
+	25, // 14: declog.v1.RationaleShard.encoding:type_name -> declog.v1.Encoding
+	28, // 15: declog.v1.RationaleShard.shard:type_name -> declog.v1.Shard
 	10, // 16: declog.v1.RationalePage.shards:type_name -> declog.v1.RationaleShard
 	0,  // 17: declog.v1.ArchiveState.catalog:type_name -> declog.v1.Segment
-	13, // 18: declog.v1.ArchiveState.acknowledgements:type_name -> declog.v1.SegmentAcknowledgement
-	28, // 19: declog.v1.ArchiveState.rationales:type_name -> declog.v1.RationaleState
-	15, // 20: declog.v1.ArchiveMessage.read_request:type_name -> declog.v1.SegmentReadRequest
-	16, // 21: declog.v1.ArchiveMessage.read_response:type_name -> declog.v1.SegmentReadResponse
-	17, // 22: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
-	29, // 23: declog.v1.SegmentReadRequest.fingerprint_ranges:type_name -> declog.v1.IndexRange
-	21, // 24: declog.v1.SegmentReadRequest.index_object:type_name -> declog.v1.IndexObjectRequest
-	11, // 25: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
-	29, // 26: declog.v1.SegmentReadResponse.converted_entries:type_name -> declog.v1.IndexRange
-	29, // 27: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
-	29, // 28: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
-	29, // 29: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
-	29, // 30: declog.v1.ArchiveStatus.lost_entries:type_name -> declog.v1.IndexRange
-	29, // 31: declog.v1.IndexManifest.segments:type_name -> declog.v1.IndexRange
-	29, // 32: declog.v1.IndexManifest.entries:type_name -> declog.v1.IndexRange
-	20, // 33: declog.v1.IndexManifest.tables:type_name -> declog.v1.IndexTable
-	29, // 34: declog.v1.IndexObjectRequest.segments:type_name -> declog.v1.IndexRange
-	30, // 35: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	14, // 18: declog.v1.ArchiveState.acknowledgements:type_name -> declog.v1.SegmentAcknowledgement
+	29, // 19: declog.v1.ArchiveState.rationales:type_name -> declog.v1.RationaleState
+	13, // 20: declog.v1.ArchiveState.long_decisions:type_name -> declog.v1.LongDecision
+	16, // 21: declog.v1.ArchiveMessage.read_request:type_name -> declog.v1.SegmentReadRequest
+	17, // 22: declog.v1.ArchiveMessage.read_response:type_name -> declog.v1.SegmentReadResponse
+	18, // 23: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
+	30, // 24: declog.v1.SegmentReadRequest.fingerprint_ranges:type_name -> declog.v1.IndexRange
+	22, // 25: declog.v1.SegmentReadRequest.index_object:type_name -> declog.v1.IndexObjectRequest
+	11, // 26: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
+	30, // 27: declog.v1.SegmentReadResponse.converted_entries:type_name -> declog.v1.IndexRange
+	30, // 28: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
+	30, // 29: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
+	30, // 30: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
+	30, // 31: declog.v1.ArchiveStatus.lost_entries:type_name -> declog.v1.IndexRange
+	30, // 32: declog.v1.IndexManifest.segments:type_name -> declog.v1.IndexRange
+	30, // 33: declog.v1.IndexManifest.entries:type_name -> declog.v1.IndexRange
+	21, // 34: declog.v1.IndexManifest.tables:type_name -> declog.v1.IndexTable
+	30, // 35: declog.v1.IndexObjectRequest.segments:type_name -> declog.v1.IndexRange
+	31, // 36: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_archive_proto_init() }
@@ -2410,21 +2497,21 @@ func file_declog_v1_archive_proto_init() {
 	file_declog_v1_proposal_proto_init()
 	file_declog_v1_rationale_proto_init()
 	file_declog_v1_repair_proto_init()
-	file_declog_v1_archive_proto_msgTypes[14].OneofWrappers = []any{
+	file_declog_v1_archive_proto_msgTypes[15].OneofWrappers = []any{
 		(*ArchiveMessage_ReadRequest)(nil),
 		(*ArchiveMessage_ReadResponse)(nil),
 		(*ArchiveMessage_Holdings)(nil),
 	}
-	file_declog_v1_archive_proto_msgTypes[18].OneofWrappers = []any{}
-	file_declog_v1_archive_proto_msgTypes[21].OneofWrappers = []any{}
+	file_declog_v1_archive_proto_msgTypes[19].OneofWrappers = []any{}
 	file_declog_v1_archive_proto_msgTypes[22].OneofWrappers = []any{}
+	file_declog_v1_archive_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_archive_proto_rawDesc), len(file_declog_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
