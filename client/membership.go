@@ -95,7 +95,7 @@ func (s Survey) checkConversion(next *genesis.Log) error {
 		}
 		recordCount := s.countConversionRecords(name)
 		if recordCount <= s.Epoch.ByzantineCount {
-			return fmt.Errorf("the removal of %s could lose rationales: it has not reported that it converted those from before the upgrade, so start it if its data exists", name)
+			return fmt.Errorf("the removal of %s could lose rationales: it has not reported that it converted those from before the upgrade, so start it with its object store if those exist", name)
 		}
 	}
 	return nil

@@ -13,4 +13,14 @@ Two simpler ideas fail. The presence of the validator's own shard proves nothing
 **Test.** `TestConversionIsRepeatedWhenTheObjectStoreReturns`, with and without a restart; a further restart repeats nothing.
 
 **Cost.** On a log from before release 0.4, one read every 10 s. A conversion of release 0.4 has no marker, so it runs once more after the upgrade, which stores those texts a second time, and blocks removals and redactions until it ends. That also repairs a validator that this bug has hit, if it is still a member.
-A store that is unmounted from the upgrade until after the removal still looks like a lost one.
+
+## A store that stays unmounted until after the removal
+
+The marker repeats the conversion only if the store returns in time. Until then the validator reported a finished conversion, so its removal was accepted.
+
+**Fix.** The saved progress of a release before 0.4 shows that it has uploaded objects. If a conversion then lacks a text and has found no part at all, the validator does not report it as finished, and logs the cause. The ledger refuses its removal and each redaction.
+One conversion that has read the store ends this for good, so a later loss of the store blocks nothing. Refusing after any missing text was rejected, because earlier releases lost texts with each replaced disk.
+
+**Test.** `TestConversionIsNotReportedUntilTheObjectStoreOfTheEarlierReleaseIsMounted`.
+
+**Cost.** If the store was really lost at the upgrade, those actions need `--abandon-rationales` until the validator is replaced. The check does not apply if release 0.4 made the first start, or if the spool in the data directory has a part.

@@ -18,4 +18,17 @@ The status now lists the finished departures instead of the unfinished ones. A s
 **Tests.** `TestSuccessorConvertsTheRationalesThatOnlyADepartedValidatorHas`, `TestRationalesThatWereConvertedBeforeTheDepartureAreNotFetched`, `TestOnlyTheSuccessorReadsTheRationalesOfADepartedValidator`, `TestStatusOfAReleaseWithoutConversionsRecordsNone`, and on processes `TestHandoverWaitsForTheEarlierRationalesOfADepartedValidator`.
 
 **Cost.** New fields on the wire and in the local progress. Such a handover lasts for one pass over the earlier entries. The new client passes neither a handover nor, without `--force`, a removal on validators of 0.3.
-The departed validator cannot map a digest to an entry, so a lying successor could ask it for an unconverted text of a redacted entry. A successor that adopts the object store can read those texts anyway. Only the successor reports this part of the handover, as only it converts its predecessor's texts.
+Only the successor reports this part of the handover, as only it converts its predecessor's texts.
+
+## The leak to a lying successor
+
+The departed validator served any text by its digest, so a lying successor could read that of a redacted entry.
+
+**Fix.** A validator that finished its conversion before it departed serves no text, because no honest successor needs one. That covers each removal that the ledger accepts without `--abandon-rationales`.
+Any other finds its own votes on the redacted entries in its hot window, and withholds those texts.
+
+**Tests.** `TestDepartedValidatorServesNoRationaleAfterItsConversion` and `TestDepartedValidatorWithholdsTheRationaleOfARedactedEntryFromALyingSuccessor`.
+
+**What remains.** An unconverted departed validator cannot map a digest to a redacted entry that it has evicted, or whose redaction it has missed. Withholding all its archived texts would turn this leak into the loss above.
+The successor would have to prove each request with the signed ballot, and more than `f` members that the entry is not redacted. That was not built. A successor that adopts the object store can read those texts anyway.
+`TestUnconvertedDepartedValidatorWithholdsTheArchivedRationaleOfARedactedEntry` is expected to fail.

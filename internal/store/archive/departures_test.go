@@ -2,7 +2,7 @@ package archive
 
 import (
 	"crypto/sha256"
-	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -137,17 +138,67 @@ func TestConversionIsRepeatedWhenTheObjectStoreReturns(t *testing.T) {
 	}
 }
 
+func TestConversionIsNotReportedUntilTheObjectStoreOfTheEarlierReleaseIsMounted(t *testing.T) {
+	t.Parallel()
+	c := newConversion(t)
+	c.eraseHotWindow()
+	c.restartServices(func(s *Service) *pb.ArchiveProgress {
+		return &pb.ArchiveProgress{NextSegment: s.GetProgress().GetNextSegment()}
+	})
+	env := c.services[0].env
+	for number, packed := range c.parts {
+		require.NoError(t, env.Bucket.Put(format.FormatRationaleKey(env.Log.ID, number, 0, ""), packed))
+	}
+	mounted, mountPoint := env.Bucket, storage.NewObjectDirectory(vfs.NewMem(), "/mount-point")
+	for _, step := range []struct {
+		name       string
+		bucket     objectstore.Bucket
+		isReported bool
+	}{{"unmounted", mountPoint, false}, {"unmounted after a restart", mountPoint, false}, {"mounted", mounted, true}, {"lost after the conversion", mountPoint, true}} {
+		c.services[0].env.Bucket = step.bucket
+		if c.advanceFor(30 * time.Second); c.services[0].HasConvertedRationales() != step.isReported {
+			t.Errorf("%s: HasConvertedRationales is %t", step.name, !step.isReported)
+		}
+		c.restartServices((*Service).GetProgress)
+	}
+}
+
+// checkTextIsWithheld returns an error if the departed validator gives its successor the text on the entry at index.
+func (c *conversion) checkTextIsWithheld(departed *Service, index uint64) (violation error) {
+	digest := sha256.Sum256(makeRationale(index))
+	departed.server.ServeRead(0, &pb.SegmentReadRequest{OldRationaleDigest: digest[:]}, func(response *pb.SegmentReadResponse) {
+		if len(response.GetData()) > 0 {
+			violation = fmt.Errorf("the text of entry %d is served", index)
+		}
+	})
+	c.runFor(time.Second)
+	return violation
+}
+
 func TestDepartedValidatorWithholdsTheRationaleOfARedactedEntryFromALyingSuccessor(t *testing.T) {
 	t.Parallel()
 	c := newConversion(t)
 	c.redactEntries(c.entries[3])
-	var violation error
-	digest := sha256.Sum256(makeRationale(3))
-	c.replaceVoter(nil).server.ServeRead(0, &pb.SegmentReadRequest{OldRationaleDigest: digest[:]}, func(response *pb.SegmentReadResponse) {
-		if len(response.GetData()) > 0 {
-			violation = errors.New("the text of a redacted entry is served")
-		}
-	})
-	c.runFor(time.Second)
-	knownbug.ExpectFailure(t, "V5-2", violation, "is served")
+	departed := c.replaceVoter(nil)
+	require.NoError(t, c.checkTextIsWithheld(departed, 3))
+	if c.checkTextIsWithheld(departed, 4) == nil {
+		t.Error("the text of an entry that is not redacted is withheld")
+	}
+}
+
+func TestDepartedValidatorServesNoRationaleAfterItsConversion(t *testing.T) {
+	t.Parallel()
+	c := newConversion(t)
+	c.advanceFor(30 * time.Second)
+	require.NoError(t, c.checkTextIsWithheld(c.replaceVoter(c.services[0].GetProgress()), 3))
+}
+
+func TestUnconvertedDepartedValidatorWithholdsTheArchivedRationaleOfARedactedEntry(t *testing.T) {
+	t.Parallel()
+	c := newConversion(t)
+	c.eraseHotWindow()
+	c.redactEntries(c.entries[3])
+	env := c.services[0].env
+	require.NoError(t, env.Bucket.Put(format.FormatRationaleKey(env.Log.ID, 0, 0, ""), c.parts[0]))
+	knownbug.ExpectFailure(t, "V5-2", c.checkTextIsWithheld(c.replaceVoter(nil), 3), "is served")
 }

@@ -49,6 +49,8 @@ type Converter struct {
 	// markerID is nil until the object store has the marker of this conversion. markerDueAt is the time of its next check.
 	markerID    []byte
 	markerDueAt time.Duration
+	// expectsParts, hasFoundPart and hasMissedText are those of pb.ArchiveProgress.
+	expectsParts, hasFoundPart, hasMissedText bool
 }
 
 // oldSegment holds the texts of one segment. isRestored is set once they include those of the holders' pages.
@@ -78,23 +80,26 @@ type conversionStep struct {
 }
 
 func NewConverter(old *Store, losses *repair.LossDetector, progress *pb.ArchiveProgress) *Converter {
-	c := &Converter{Store: old, losses: losses, votes: oldVoteFinder{old: old}, firstHotHeight: progress.GetRationaleHeight()}
-	c.votes.blocks, _ = lru.New[uint64, *voteBlock](cachedVoteBlocks) // It fails only if the size is not positive.
-	c.segments, _ = lru.New[uint64, *oldSegment](cachedOldSegments)
+	c := &Converter{Store: old, losses: losses, votes: newOldVoteFinder(old), firstHotHeight: progress.GetRationaleHeight()}
+	c.segments, _ = lru.New[uint64, *oldSegment](cachedOldSegments) // It fails only if the size is not positive.
 	if progress.GetCustodyCount() == c.countCustody() {
 		c.converted, c.markerID = format.DecodeRange(progress.GetConvertedEntries()), progress.GetConversionMarker()
+		c.hasFoundPart, c.hasMissedText = progress.GetHasFoundOldPart(), progress.GetHasMissedOldText()
 	}
+	c.expectsParts = progress.GetExpectsOldParts() || progress.GetNextSegment() > 0 && !progress.GetListsAdoptedSegments()
 	return c
 }
 
 // IsFinished is false on a log that has nothing to convert.
 func (c *Converter) IsFinished() bool {
-	return c.history.IsFinal && c.history.LogSize > 0 && c.CountUnconverted() == 0
+	return c.history.IsFinal && c.history.LogSize > 0 && c.CountUnconverted() == 0 && !c.awaitsOldBucket()
 }
 
 func (c *Converter) FillProgress(progress *pb.ArchiveProgress) {
 	progress.CustodyCount, progress.RationaleHeight = c.countCustody(), c.firstHotHeight
 	progress.ConvertedEntries, progress.ConversionMarker = c.converted.Encode(), c.markerID
+	progress.IsConversionFinished = c.IsFinished()
+	progress.ExpectsOldParts, progress.HasFoundOldPart, progress.HasMissedOldText = c.expectsParts, c.hasFoundPart, c.hasMissedText
 }
 
 func (c *Converter) countCustody() (count uint32) {
@@ -168,6 +173,10 @@ func (c *Converter) finishStep(step *conversionStep, err error) {
 		c.converted, c.hasLeftHotWindow, delay = step.converted, step.hasLeftHotWindow, environment.StepPause
 	}
 	if c.CountUnconverted() == 0 {
+		if c.expectsParts = c.awaitsOldBucket(); c.expectsParts {
+			c.env.Logger.Error("the object store has none of the rationales that an earlier release stored; mount the earlier one, " +
+				"or else this validator's removal and each redaction need --abandon-rationales")
+		}
 		c.votes.blocks.Purge()
 		c.segments.Purge()
 	}
@@ -247,7 +256,7 @@ func (c *Converter) findArchivedTexts(decisions []*oldDecision, done func(error)
 					done(err)
 					return
 				}
-				segment.isRestored = isCached
+				segment.isRestored, c.hasFoundPart = isCached, c.hasFoundPart || !isCached && len(segment.texts) > 0
 				c.segments.Add(number, segment)
 				c.findArchivedTexts(decisions, done)
 			}
@@ -265,6 +274,8 @@ func (c *Converter) findArchivedTexts(decisions []*oldDecision, done func(error)
 			case !segment.isRestored:
 				c.RestoreParts(number, segment.texts, resumeSearch)
 				return
+			default:
+				c.hasMissedText = true
 			}
 		}
 	}

@@ -30,6 +30,11 @@ func (o *Store) compareMarker(id []byte) error {
 	return err
 }
 
+// awaitsOldBucket reports whether the texts that the conversion lacks may be in an object store that has not been mounted since the upgrade.
+func (c *Converter) awaitsOldBucket() bool {
+	return c.expectsParts && c.hasMissedText && !c.hasFoundPart
+}
+
 // checkMarker begins the conversion again if the object store is not the one that it has read. The caller has set isBusy.
 func (c *Converter) checkMarker() {
 	now, id := c.env.Scheduler.GetElapsed(), c.markerID
@@ -44,6 +49,7 @@ func (c *Converter) checkMarker() {
 			if c.converted, c.hasLeftHotWindow, c.markerID = (format.NumberRange{}), false, nil; putErr == nil {
 				c.markerID = nextID[:]
 			}
+			c.hasFoundPart, c.hasMissedText = false, false
 			c.segments.Purge()
 		}
 		c.isBusy, c.markerDueAt = false, c.env.Scheduler.GetElapsed()+environment.MaxProbeInterval

@@ -74,6 +74,11 @@ func NewStore(readers *read.Factory, fetcher *read.Fetcher) *Store {
 
 func (o *Store) getOwnName() string { return o.env.Log.ListPeers()[o.env.Self].GetName() }
 
+// hasCustody applies to a departed validator as it did before its departure.
+func (o *Store) hasCustody(voterName string) bool {
+	return o.custodians[voterName] == o.env.Self || o.env.IsDeparted() && o.ownedNames[voterName]
+}
+
 // ListCustodians returns the name of the validator that had index in epoch, and then those of its successors up to the epoch of log.
 func ListCustodians(log *genesis.Log, epoch uint64, index int) []string {
 	names := []string{log.FindEpoch(epoch).Validators[index].GetName()}

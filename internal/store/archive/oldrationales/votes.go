@@ -43,6 +43,11 @@ type oldVoteFinder struct {
 	blocks *lru.Cache[uint64, *voteBlock]
 }
 
+func newOldVoteFinder(old *Store) oldVoteFinder {
+	blocks, _ := lru.New[uint64, *voteBlock](cachedVoteBlocks) // It fails only if the size is not positive.
+	return oldVoteFinder{old: old, blocks: blocks}
+}
+
 // listVotes omits the blocks that retention has deleted.
 func (f *oldVoteFinder) listVotes(r *read.Reader, entry *pb.Entry) (votes []oldVote, err error) {
 	proposalID, heights := signing.HashProposal(entry.GetDecision().GetSignedProposal().GetProposal()), format.GetVoteHeights(entry)
@@ -84,7 +89,7 @@ func (f *oldVoteFinder) loadBlock(r *read.Reader, height uint64) (*voteBlock, er
 }
 
 func (f *oldVoteFinder) hasRationaleInCustody(epoch *genesis.Log, signed *pb.SignedBallot, body *pb.Ballot) bool {
-	if voter := int(body.GetValidator()); voter >= len(epoch.Validators) || f.old.custodians[epoch.Validators[voter].GetName()] != f.old.env.Self {
+	if voter := int(body.GetValidator()); voter >= len(epoch.Validators) || !f.old.hasCustody(epoch.Validators[voter].GetName()) {
 		return false
 	}
 	var reader ballot.Reader
