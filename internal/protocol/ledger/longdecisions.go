@@ -29,8 +29,8 @@ func (l *Ledger) trackLongDecisions() {
 		if l.steadyMs-a.catalog[position].GetSealedAtSteadyClockMs() < l.log.GetRetentionMarginMs()/2 {
 			continue
 		}
-		others := slices.DeleteFunc(slices.Clone(a.longDecisions), func(other *pb.LongDecision) bool { return a.findSubtree(other.GetFirstHeight()) == position })
-		a.longDecisions = append(others, &pb.LongDecision{FirstHeight: firstHeight, Index: appended.Entry.GetIndex(), TimeMs: l.timeMs, SteadyClockMs: l.steadyMs})
+		a.longDecisions = slices.DeleteFunc(slices.Clone(a.longDecisions), func(other *pb.LongDecision) bool { return a.findSubtree(other.GetFirstHeight()) == position })
+		a.longDecisions = append(a.longDecisions, &pb.LongDecision{FirstHeight: firstHeight, Index: appended.Entry.GetIndex(), TimeMs: l.timeMs, SteadyClockMs: l.steadyMs})
 	}
 }
 
