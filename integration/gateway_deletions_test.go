@@ -4,17 +4,21 @@ package integration
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 func TestGatewayDecidesEachDeletionOnce(t *testing.T) {
 	t.Parallel()
-	c := startGuardedCluster(t)
+	c := startGuardedCluster(t, 20)
 	c.testReleaseOfVolumes(t)
+	c.testRepeatedReview(t)
 	c.testForegroundDeletion(t)
 }
 
@@ -61,6 +65,31 @@ func (c *guardedCluster) testReleaseOfVolumes(t *testing.T) {
 	if entries := c.runDeclog("log"); strings.Contains(entries, "persistentvolumes/decided") {
 		t.Errorf("a later step of the claim's deletion has a decision: %s", entries)
 	}
+}
+
+// testRepeatedReview sends the reviews of one request whose write conflicts twice.
+func (c *guardedCluster) testRepeatedReview(t *testing.T) {
+	c.server.CreateVolume(t, "default", "contended", "{}")
+	c.server.CreateSnapshot(t, "default", "contended")
+	sendReview := func() string {
+		review := `{"apiVersion":"admission.k8s.io/v1","request":{"operation":"DELETE","namespace":"default","userInfo":{"username":"ann"},
+			"kind":{"version":"v1","kind":"PersistentVolumeClaim"},"resource":{"resource":"persistentvolumeclaims"},
+			"oldObject":` + c.requireResponse(t, http.StatusOK, http.MethodGet, claimsPath+"contended", "") + "}}"
+		request := require.Value(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+c.address+"/kubernetes/prod?timeout=10s", strings.NewReader(review)))
+		request.Header.Set("Authorization", "Bearer token-of-the-api-server")
+		response, err := c.httpClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		return string(require.Value(io.ReadAll(response.Body)))
+	}
+	requireText(t, sendReview(), `"allowed":true`)
+	c.requireResponse(t, http.StatusOK, http.MethodPatch, claimsPath+"contended", `{"metadata":{"annotations":{"used-bytes":"1"}}}`)
+	requireText(t, sendReview(), `"allowed":true`)
+	if entries := c.runDeclog("search", "--resource", "kubernetes/prod/default/persistentvolumeclaims/contended"); strings.Count(entries, "committed") != 1 {
+		t.Errorf("the repeated review has its own decision: %s", entries)
+	}
+	c.requireResponse(t, http.StatusOK, http.MethodPatch, claimsPath+"contended", `{"metadata":{"annotations":{"legal-hold":"case-8"}}}`)
+	requireText(t, sendReview(), `"allowed":false`)
 }
 
 // testForegroundDeletion removes the last finalizer of a binding that the policy would refuse as a new one.

@@ -29,7 +29,7 @@ const kubernetesGatewayConfig = `
 tls_certificate_file = "tls.crt"
 tls_key_file = "tls.key"
 tokens.prod-api-server = {file = "api-server.token", scope = ["kubernetes/prod/*"]}
-kubernetes.prod = {api_server = "prod-api-server", request_timeout_seconds = 1}
+kubernetes.prod = {api_server = "prod-api-server", request_timeout_seconds = %[5]d}
 issuers.prod = {url = "%[1]s", audience = "declog", ca_file = "%[2]s", scope = '["bucket/" + claims["kubernetes.io"]["namespace"] + "/*"]'}
 http.storage = {url = "%[4]s", tools.empty = {route = "DELETE /buckets/{name...}", resource = '"bucket/" + arguments.path.name'}}
 
@@ -46,7 +46,7 @@ type guardedCluster struct {
 	upstreamCount atomic.Int32
 }
 
-func startGuardedCluster(t *testing.T) *guardedCluster {
+func startGuardedCluster(t *testing.T, requestTimeoutSeconds int) *guardedCluster {
 	c := &guardedCluster{devGateway: newDevGateway(t)}
 	certified := httptest.NewTLSServer(nil) // The gateway uses its certificate for 127.0.0.1.
 	certified.Close()
@@ -63,7 +63,7 @@ func startGuardedCluster(t *testing.T) *guardedCluster {
 	c.server = kubetest.Start(t, "--admission-control-config-file="+c.writeFile("admission.yaml", readExample("admission.yaml")))
 	upstream := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { c.upstreamCount.Add(1) }))
 	t.Cleanup(upstream.Close)
-	c.startWithConfig(fmt.Sprintf(kubernetesGatewayConfig, c.server.URL, c.server.CAFile, c.server.TokenFile, upstream.URL))
+	c.startWithConfig(fmt.Sprintf(kubernetesGatewayConfig, c.server.URL, c.server.CAFile, c.server.TokenFile, upstream.URL, requestTimeoutSeconds))
 
 	c.server.Create(t, "/apis/admissionregistration.k8s.io/v1/validatingwebhookconfigurations", readExample("webhook.json"))
 	c.server.CreateVolume(t, "default", "probe", "{}")
@@ -109,7 +109,7 @@ func (c *guardedCluster) approveEscalation(pending string) {
 
 func TestGatewayGuardsKubernetes(t *testing.T) {
 	t.Parallel()
-	c := startGuardedCluster(t)
+	c := startGuardedCluster(t, 1)
 	if entries := c.runDeclog("log", "--json"); entries != "" {
 		t.Fatalf("the dry runs have entries: %s", entries)
 	}

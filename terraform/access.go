@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/pilgrim-cloud/declog/governance"
 )
 
 const (
@@ -189,9 +191,13 @@ func avoidsExclusions(exclusions []string, pattern string, kept []string) bool {
 	})
 }
 
+// writesPolicies is false for the update of another attribute of a role, whose state repeats the policies of its policy resources.
+func (m *resourceMapper) writesPolicies() bool {
+	return m.resource.Type != "aws_iam_role" || !m.isUpdate || slices.Contains(m.resource.listChangedAttributes(), "inline_policy")
+}
+
 func addGrantChanges(m *resourceMapper) {
-	// A role's state repeats the policies of its policy resources, and an update of another attribute writes none of them.
-	if m.resource.Type == "aws_iam_role" && m.isUpdate && !slices.Contains(m.resource.listChangedAttributes(), "inline_policy") {
+	if !m.writesPolicies() {
 		return
 	}
 	before, after := mergePolicies(m.oldEffects.policies), mergePolicies(m.newEffects.policies)
@@ -288,6 +294,10 @@ func addGrantChange(m *resourceMapper, added grant, traits changeTraits) {
 			m.addGap("action %s may lead to further access", action)
 		}
 	}
+	// The names of a whole policy can exceed their limit, and their wildcard would match every restriction.
+	policyNames := m.description.Affects
+	defer func() { m.description.Affects = policyNames }()
+	m.description.Affects = append(listGrantNames(added.resource), slices.DeleteFunc(slices.Clone(policyNames), func(name string) bool { return strings.HasPrefix(name, governance.GrantPrefix) })...)
 	m.addChange(actionGrant, findGrantResource(added.resource), attributes{
 		"principal": added.principal, "actions": added.actions, "resources": []string{added.resource},
 		"duration_hours": hours, "reason": reason,

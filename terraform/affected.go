@@ -6,10 +6,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-
-	"github.com/tidwall/gjson"
-
-	"github.com/pilgrim-cloud/declog/governance"
 )
 
 // nameSource is a listed attribute that identifies a resource, or the object that the resource configures.
@@ -163,37 +159,6 @@ func (m *resourceMapper) listAffectedNames(hidesSensitiveValues bool) []string {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
-}
-
-// listGrantedNames returns the resources on which a new or changed identity policy without a mapping allows actions.
-func (m *resourceMapper) listGrantedNames(hidesSensitiveValues bool) (names []string) {
-	for attribute := range policyAttributes {
-		text, _ := m.after[attribute].(string)
-		if m.mapping.readEffects != nil || m.isUpdate && m.before[attribute] == text || !m.resource.isListed(nil, attribute) {
-			continue
-		}
-		isMarked := hasMark(selectMarks(m.resource.Change.AfterSensitive, attribute))
-		for _, statement := range gjson.Get(text, "Statement").Array() {
-			if statement.Get("Effect").Str == "Deny" || statement.Get("Principal").Exists() { // A resource policy concerns its own resource.
-				continue
-			}
-			if statement.Get("NotResource").Exists() {
-				names = append(names, governance.GrantPrefix+"*")
-			}
-			for _, resource := range statement.Get("Resource").Array() {
-				name := strings.ReplaceAll(findGrantResource(resource.Str), "${", "*{")
-				if hidesSensitiveValues && (isMarked || m.checkCopies("", resource.Str) != nil) {
-					name = "*"
-				}
-				names = append(names, governance.GrantPrefix+name)
-			}
-		}
-	}
-	slices.Sort(names)
-	if names = slices.Compact(names); len(m.encodeJSON(names)) > maxValueBytes/2 {
-		return []string{governance.GrantPrefix + "*"}
-	}
-	return names
 }
 
 func (m *resourceMapper) isSensitiveIdentifier(id identifier) bool {

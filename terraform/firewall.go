@@ -2,8 +2,12 @@ package terraform
 
 import (
 	"cmp"
+	"errors"
+	"maps"
 	"net/netip"
+	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -41,6 +45,9 @@ var firewallTypes = map[string]resourceType{
 
 var protocolNames = map[string]string{"tcp": "tcp", "6": "tcp", "udp": "udp", "17": "udp", "all": "all", "-1": "all"}
 
+// otherProtocol matches the names and numbers that are known to differ from those of protocolNames.
+var otherProtocol = compileLazily(`^(icmp|icmpv6|1?[0-9]{1,2}|2[0-4][0-9]|25[0-5])$`)
+
 // firewallRule allows traffic to or from one peer.
 type firewallRule struct {
 	// groupID is empty if it is not known.
@@ -49,6 +56,8 @@ type firewallRule struct {
 	// Either cidr is valid, or peer names a group or a prefix list.
 	cidr netip.Prefix
 	peer string
+	// hasInvalidCIDR is set if peer is the value of one of cidrAttributes.
+	hasInvalidCIDR bool
 }
 
 // newRuleType returns the mapping of a resource that is one rule. If direction is empty, the attribute type holds it.
@@ -85,6 +94,9 @@ func readInlineRules(m *resourceMapper, values attributes) (result effects) {
 // readTraffic sets the protocol and the ports, and reports whether they are known.
 func (r *firewallRule) readTraffic(m *resourceMapper, values attributes, protocolAttribute string) bool {
 	protocol := strings.ToLower(readIdentifier(m, values, protocolAttribute))
+	if number, err := strconv.Atoi(protocol); err == nil {
+		protocol = strconv.Itoa(number)
+	}
 	r.protocol, r.fromPort, r.toPort = cmp.Or(protocolNames[protocol], protocol), 0, maxPort
 	if r.protocol == "all" { // AWS ignores the ports of such a rule.
 		return true
@@ -124,7 +136,7 @@ func expandRule(m *resourceMapper, rule firewallRule, values attributes, protoco
 		if cidr, err := netip.ParsePrefix(peer); err == nil {
 			rules[index].cidr = cidr.Masked()
 		} else {
-			rules[index].peer = peer
+			rules[index].peer, rules[index].hasInvalidCIDR = peer, index < cidrCount
 		}
 	}
 	return rules
@@ -134,6 +146,11 @@ func expandRule(m *resourceMapper, rule firewallRule, values attributes, protoco
 func addFirewallChanges(m *resourceMapper) {
 	if !m.isUpdate && !isEmpty(m.before["revoke_rules_on_delete"]) {
 		m.addGap("attribute revoke_rules_on_delete also removes the rules of other groups that refer to this one")
+	}
+	for _, rule := range m.newEffects.rules { // The provider or AWS can read such a text as a rule that the policy refuses.
+		if !slices.Contains(m.oldEffects.rules, rule) && (rule.hasInvalidCIDR || protocolNames[rule.protocol] == "" && !otherProtocol().MatchString(rule.protocol)) {
+			m.err = cmp.Or(m.err, errors.New("a new rule has an invalid CIDR or protocol; expected a form such as 10.0.0.0/8, and tcp, udp, icmp, icmpv6, all or a number from -1 to 255"))
+		}
 	}
 	for _, rule := range listChangedRules(m, m.oldEffects.rules, m.newEffects.rules) {
 		addRuleChange(m, actionRemoveRule, rule, m.formatReason(), false)
@@ -147,13 +164,57 @@ func addFirewallChanges(m *resourceMapper) {
 	if m.isUpdate && len(m.changes) == 0 {
 		m.checkFreezeTransition()
 	}
-	if m.isUpdate && len(m.changes)+len(m.gaps) == 0 {
+	if len(m.gaps) == 0 && (m.isUpdate && len(m.changes) == 0 || m.changesMetadata()) {
 		groupID, isRule := m.after["security_group_id"].(string)
 		if !isRule {
 			groupID, _ = m.after["id"].(string)
 		}
 		m.addChange("firewall.update_metadata", formatGroup(m, groupID), attributes{"reason": m.formatReason()}, changeTraits{})
 	}
+}
+
+// changesMetadata reports whether an update or a replacement changes a tag or a description, also that of an inline rule which it keeps.
+func (m *resourceMapper) changesMetadata() bool {
+	if m.before == nil || m.after == nil {
+		return false
+	}
+	omitDescription := func(block attributes) attributes {
+		block = maps.Clone(block)
+		delete(block, "description")
+		return block
+	}
+	removed, added := listChangedBlocks(m.before, m.after), listChangedBlocks(m.after, m.before)
+	return slices.ContainsFunc(metadataAttributes, func(name string) bool { return !matchesValue(m.after[name], m.before[name], acceptAny) }) ||
+		slices.ContainsFunc(removed, func(old attributes) bool {
+			return slices.ContainsFunc(added, func(block attributes) bool {
+				return matchesValue(omitDescription(block), omitDescription(old), acceptAny)
+			})
+		})
+}
+
+// listChangedBlocks returns the inline rules of values that otherSide lacks.
+func listChangedBlocks(values, otherSide attributes) (blocks []attributes) {
+	for _, direction := range directions {
+		for _, element := range listElements(values[direction]) {
+			block, isBlock := element.(attributes)
+			if isBlock && !slices.ContainsFunc(listElements(otherSide[direction]), func(other any) bool { return reflect.DeepEqual(other, element) }) {
+				blocks = append(blocks, block)
+			}
+		}
+	}
+	return blocks
+}
+
+// listRuleDescriptions returns, as values with only that attribute, the description of each inline rule that the change adds, removes or alters.
+func (m *resourceMapper) listRuleDescriptions() (descriptions []attributes) {
+	before, after := m.before, m.after
+	if !m.isUpdate { // A replacement removes and adds every rule.
+		before, after = nil, nil
+	}
+	for _, block := range slices.Concat(listChangedBlocks(m.before, after), listChangedBlocks(m.after, before)) {
+		descriptions = append(descriptions, attributes{"description": block["description"]})
+	}
+	return descriptions
 }
 
 // listChangedRules returns those of rules that the firewall domain can express and that an update does not keep.

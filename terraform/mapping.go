@@ -412,8 +412,8 @@ func (m *resourceMapper) addChange(action, resource string, content attributes, 
 	copyErr := m.checkContentCopies(action, resource, content)
 	traits.isSensitive = traits.isSensitive || copyErr != nil && action == actionRemoveRule
 	switch change, err := m.buildChange(action, resource, content); {
-	case err != nil || len(resource) > bundle.MaxResourceLength:
-		m.addGap("the values do not fit into a change")
+	case err != nil || len(resource) > bundle.MaxResourceLength: // A gap would let operators approve what no policy has judged.
+		m.err = cmp.Or(m.err, fmt.Errorf("its change %s exceeds the limit of %d bytes for a resource, or that for a content; shorten its values", action, bundle.MaxResourceLength))
 	case traits.isNarrowing && domains.CheckChangeRules(change.Change) != nil:
 		m.addGap("it keeps or narrows access that the policy would not grant anew")
 	case traits.needsVPC && domains.CheckChangeRules(change.Change) != nil:

@@ -19,7 +19,7 @@ var domainsByAction = map[string]string{
 // listRestrictions returns the restrictions that the resource's own values assert. Judges refuse a change of a domain with that restriction.
 func (m *resourceMapper) listRestrictions() (restrictions []string) {
 	before, after := m.selectAttributes(false)
-	values := m.encodeJSON([]any{before, after})
+	values := m.encodeJSON([]any{before, after, m.listRuleDescriptions()})
 	for _, domain := range []string{domains.Access, domains.Deletion, domains.Firewall} {
 		if restriction := simulated.FindRestriction(domain, values); restriction != "" {
 			restrictions = append(restrictions, restriction)
@@ -84,7 +84,8 @@ func (m *resourceMapper) checkFreezeTransition() {
 	before := simulated.FindRestriction(domains.Firewall, m.encodeJSON(m.resource.Change.Before))
 	switch after := simulated.FindRestriction(domains.Firewall, m.encodeJSON(m.resource.Change.After)); after {
 	case before:
-		if before != "" && !maps.Equal(m.collectFreezeTags(m.resource.Change.Before), m.collectFreezeTags(m.resource.Change.After)) {
+		if before != "" && !maps.Equal(m.collectFreezeTags(m.resource.Change.Before), m.collectFreezeTags(m.resource.Change.After)) ||
+			before != "" && simulated.FindRestriction(domains.Firewall, m.encodeJSON(m.listRuleDescriptions())) != "" {
 			m.addGap("it alters a tag that asserts a %s", before)
 		}
 	case "":
@@ -113,7 +114,8 @@ func (p *Plan) findConstantTags(provider *providerBlock) any {
 
 // checkProtection reports a gap if a tag or the description, which judges cannot read, may protect the resource.
 func (m *resourceMapper) checkProtection() {
-	tagged := []attributes{m.before, m.after}
+	descriptions := m.listRuleDescriptions()
+	tagged := append([]attributes{m.before, m.after}, descriptions...)
 	if m.mapping.mapped != nil && m.after["tags_all"] != nil {
 		for _, provider := range m.listPossibleProviders() {
 			tagged = append(tagged, attributes{"tags": m.plan.findConstantTags(provider)})
@@ -124,7 +126,7 @@ func (m *resourceMapper) checkProtection() {
 	}
 	switch {
 	case m.resource.write != nil || m.mapping.mapped == nil:
-	case hasUnknown(m.after["tags"]) || hasUnknown(m.after["description"]):
+	case hasUnknown(m.after["tags"]) || hasUnknown(m.after["description"]) || slices.ContainsFunc(descriptions, func(values attributes) bool { return hasUnknown(values) }):
 		m.addPlanTimeGap("a tag or the description is unknown, and may protect the resource")
 	case !m.mayOmitDefaultTags():
 	case m.plan.hasDeclarations():
