@@ -6,6 +6,6 @@
 
 **Cause.** `internal/operator/audit/recount.go` does not skip an obligation whose `condition` is false.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** The recount asks the policy's own `IsApplicable`, as the checkers do.
 
-**Test.** `retention/recount-blames-attestor-of-inapplicable-obligation` in `internal/knownbug/scripts`, as an expected failure.
+**Test.** `TestRecountSkipsAnObligationThatDoesNotApply`. **Cost.** None.

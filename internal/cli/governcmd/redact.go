@@ -134,7 +134,7 @@ func (r *redactCommand) findEntries(command *cobra.Command, cluster *client.Clie
 	defer bar.Clear()
 	readEntries := audit.LogRange.ReadEntries
 	if r.exportDirectory != "" {
-		readEntries = export.NewCandidateReader(r.exportDirectory, export.SelectByItem(itemDigests))
+		readEntries = export.NewCandidateReader(r.exportDirectory, export.SelectByItem(itemDigests), r.PrintNote)
 	}
 	return searched.FindEntriesToRedact(command.Context(), cluster, readEntries, itemDigests, func(index uint64) {
 		r.firstIndex = index + 1

@@ -68,7 +68,7 @@ func recountEntries(ctx context.Context, app *console.Application, cluster *clie
 			ctx, cancel := context.WithTimeout(ctx, reader.Cluster.Timeout)
 			defer cancel()
 			return cluster.GetByIndex(ctx, index)
-		}, &exportedPassCount))
+		}, &exportedPassCount), app.PrintNote)
 	}
 	bar, resumeIndex := app.NewProgressBar("entries"), reader.FirstIndex
 	err := readEntries(reader.getRange(), ctx, cluster, func(decision *verify.Decision) error {

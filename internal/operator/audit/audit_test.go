@@ -168,3 +168,37 @@ func TestRecountAppliesTheEnforcedMinimums(t *testing.T) {
 		}
 	}
 }
+
+func TestRecountSkipsAnObligationThatDoesNotApply(t *testing.T) {
+	log := genesistest.New(64, signingtest.Verifier{}).Log
+	domain, exclusion := log.FindDomain(domains.Access), require.Value(audit.ParseExclusion(log, []string{"identity-provider"}))
+	for action, expected := range map[string]string{"access.revoke": audit.ResultPasses, "access.grant": audit.ResultFails} {
+		proposal := &pb.SignedProposal{Proposal: &pb.Proposal{Change: &pb.Change{Action: action, Resource: "dataset/orders", Content: "{}"}}}
+		decision := &verify.Decision{
+			Outcome: pb.Outcome_OUTCOME_COMMITTED, Configuration: log, Rule: domain.Rule, Endorsers: validatorset.NewRange(64),
+			Entry: &pb.Entry{Decision: &pb.Decision{PolicyDigest: domain.Policy.Digest[:], SignedProposal: proposal}},
+		}
+		if action == "access.grant" {
+			number := 1 + slices.IndexFunc(domain.Policy.Source.GetObligations(), func(obligation *pb.Obligation) bool { return obligation.GetName() == "principal_active" })
+			decision.Entry.Decision.Votes = &pb.VoteTable{EndorsedBy: decision.Endorsers.Encode(), Citations: []*pb.CitationRow{
+				{Verdict: pb.Verdict_VERDICT_ENDORSE, Citation: &pb.Citation{Obligation: uint32(number), Item: 1}, CitedBy: decision.Endorsers.Encode()},
+			}}
+		}
+		if recount := require.Value(exclusion.RecountDecision(decision, nil)); recount.Result != expected || (recount.PossibleWeight > 0) != (expected == audit.ResultPasses) {
+			t.Errorf("the recount of %s is %+v, expected %s", action, recount, expected)
+		}
+	}
+}
+
+// An export's rows of one rule share a check, which the first of them must not determine.
+func TestTallyCheckSelectsTheMinimumsOfEachRow(t *testing.T) {
+	log := genesistest.NewWithPanels(16, signingtest.Verifier{}).Log
+	domain, exclusion := log.FindDomain(domains.Firewall), require.Value(audit.ParseExclusion(log, []string{log.Validators[0].GetName()}))
+	passes := exclusion.NewTallyCheck(&verify.Decision{
+		Configuration: log, Rule: domain.Rule.GetStated(), Endorsers: validatorset.NewRange(16).Subtract(validatorset.New(1, 9)),
+		Entry: &pb.Entry{Decision: &pb.Decision{PolicyDigest: domain.Policy.Digest[:]}},
+	})
+	if passes(validatorset.NewRange(16).Subtract(validatorset.New(8)), validatorset.New(8)) {
+		t.Error("a commit that meets the enforced minimums only with validator 0 passes without it")
+	}
+}

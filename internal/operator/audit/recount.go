@@ -11,6 +11,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/justification"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -107,7 +108,7 @@ func (e *Exclusion) RecountDecision(decision *verify.Decision, getManifest func(
 	var manifest *pb.Manifest
 	for index, obligation := range listObligations(decision) {
 		remaining := slices.DeleteFunc(slices.Clone(obligation.GetAttestors()), e.excludesAttestor)
-		if len(remaining) == len(obligation.GetAttestors()) {
+		if len(remaining) == len(obligation.GetAttestors()) || !isApplicable(decision, obligation) {
 			continue
 		}
 		if len(remaining) > 0 && manifest == nil {
@@ -136,7 +137,7 @@ func (e *Exclusion) RecountDecision(decision *verify.Decision, getManifest func(
 			possible = validatorset.Set{}
 		}
 	}
-	commits := newCommitCheck(decision, excluded)
+	commits := newCommitChecks(decision, excluded)(decision.Endorsers, decision.Rejecters)
 	recount.RemainingWeight, recount.PossibleWeight = decision.Rule.SumWeight(endorsers), decision.Rule.SumWeight(possible)
 	if decision.Panel != nil {
 		recount.RemainingWeight = decision.Rule.SumWeight(endorsers.Intersect(decision.Panel.Members))
@@ -163,19 +164,37 @@ func (e *Exclusion) NewTallyCheck(decision *verify.Decision) TallyCheck {
 			return func(_, _ validatorset.Set) bool { return false }
 		}
 	}
-	return newCommitCheck(decision, e.findValidators(decision.Configuration))
+	selectCheck := newCommitChecks(decision, e.findValidators(decision.Configuration))
+	return func(endorsers, rejecters validatorset.Set) bool {
+		return selectCheck(endorsers, rejecters)(endorsers, rejecters)
+	}
+}
+
+func isApplicable(decision *verify.Decision, obligation *pb.Obligation) bool {
+	change, err := justification.ParseChange(decision.GetProposal().GetChange())
+	return err != nil || findPolicy(decision).IsApplicable(obligation, change)
+}
+
+func findPolicy(decision *verify.Decision) *justification.Policy {
+	return decision.Configuration.FindDomainByPolicy(decision.Entry.GetDecision().GetPolicyDigest()).Policy
 }
 
 func listObligations(decision *verify.Decision) []*pb.Obligation {
-	return decision.Configuration.FindDomainByPolicy(decision.Entry.GetDecision().GetPolicyDigest()).Policy.Source.GetObligations()
+	return findPolicy(decision).Source.GetObligations()
 }
 
-func newCommitCheck(decision *verify.Decision, excluded validatorset.Set) TallyCheck {
-	// An entry of a block before version 5 that meets the minimums of version 5 is recounted with them.
-	if enforced := decision.Rule.EnforceBudgets(); newRuleCheck(decision, enforced, validatorset.Set{})(decision.Endorsers, decision.Rejecters) {
-		return newRuleCheck(decision, enforced, excluded)
+// newCommitChecks returns the function that selects a commit's check by its recorded votes.
+// An entry of a block before version 5 that meets the minimums of version 5 is recounted with them.
+func newCommitChecks(decision *verify.Decision, excluded validatorset.Set) func(endorsers, rejecters validatorset.Set) TallyCheck {
+	enforced := decision.Rule.EnforceBudgets()
+	meetsEnforced := newRuleCheck(decision, enforced, validatorset.Set{})
+	enforcedCheck, ownCheck := newRuleCheck(decision, enforced, excluded), newRuleCheck(decision, decision.Rule, excluded)
+	return func(endorsers, rejecters validatorset.Set) TallyCheck {
+		if meetsEnforced(endorsers, rejecters) {
+			return enforcedCheck
+		}
+		return ownCheck
 	}
-	return newRuleCheck(decision, decision.Rule, excluded)
 }
 
 func newRuleCheck(decision *verify.Decision, source *policy.Rule, excluded validatorset.Set) TallyCheck {

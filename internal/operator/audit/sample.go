@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -29,6 +30,9 @@ type Sample struct {
 // RunSample verifies the full certificates of count distinct entries from firstIndex to below EndIndex, or of all if there are fewer.
 // Validators cannot predict them.
 func (s Sweep) RunSample(parent context.Context, logID string, firstIndex, count uint64) (*Sample, error) {
+	if s.EndIndex <= firstIndex {
+		return nil, fmt.Errorf("no entry below index %d can be sampled, because the first retained index is %d", s.EndIndex, firstIndex)
+	}
 	indexes := drawIndexes(firstIndex, s.EndIndex, count)
 	sample := &Sample{Progress: *newProgress(logID, firstIndex), Count: uint64(len(indexes)), Confidence: SampleConfidence, MaxFailingFraction: 1}
 	var mutex sync.Mutex

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -168,4 +169,11 @@ func TestSampleIsUniform(t *testing.T) {
 	if slices.Min(counts[:]) < 2650 || slices.Max(counts[:]) > 3350 { // 7.6 standard deviations.
 		t.Errorf("counts are %d, expected about 3000 each", counts)
 	}
+}
+
+func TestSampleOfADeletedRangeIsAnError(t *testing.T) {
+	sweep := newSweep(mockSource{})
+	sweep.EndIndex = 10
+	_, err := sweep.RunSample(t.Context(), "log", 20, 5)
+	require.ErrorContains(t, err, "the first retained index is 20")
 }

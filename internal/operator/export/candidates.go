@@ -2,7 +2,6 @@ package export
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -34,6 +33,7 @@ type Selector func(ctx context.Context, scan *partScan) error
 type partScan struct {
 	part
 	directory string
+	manifest  *partManifest
 	decisions *parquet.File
 	// requested is the range of the whole search.
 	requested part
@@ -52,7 +52,8 @@ func (s *partScan) addCandidate(index uint64) {
 
 // NewCandidateReader returns a reader that skips the entries which the export in directory has and selectEntries does not select.
 // It reads all other entries from the log, so an export with gaps only takes longer. Every entry that it yields is verified.
-func NewCandidateReader(directory string, selectEntries Selector) audit.EntryReader {
+// It trusts only the parts that the cluster's client has signed, and passes a note on the others to printNote.
+func NewCandidateReader(directory string, selectEntries Selector, printNote func(string) error) audit.EntryReader {
 	return func(searched audit.LogRange, ctx context.Context, cluster *client.Client, handleEntry func(*verify.Decision) error) error {
 		requested := part{searched.FirstIndex, searched.GetEndIndex()}
 		parts, err := listParts(directory, requested.firstIndex, requested.endIndex)
@@ -64,11 +65,14 @@ func NewCandidateReader(directory string, selectEntries Selector) audit.EntryRea
 				return err
 			}
 		}
-		indexes, err := scanParts(ctx, directory, cluster.GetLog().ID.String(), parts, requested, selectEntries)
+		indexes, signedParts, err := scanParts(ctx, directory, cluster.GetLog().ID.String(), cluster.SignExport, parts, requested, selectEntries)
+		if err == nil && len(signedParts) < len(parts) {
+			err = printNote(fmt.Sprintf("%d of the export's %d parts lack this client's signature, so their entries are read from the log", len(parts)-len(signedParts), len(parts)))
+		}
 		if err != nil {
 			return err
 		}
-		for _, gap := range listGaps(searched, parts) {
+		for _, gap := range listGaps(searched, signedParts) {
 			earlierCount, _ := slices.BinarySearch(indexes, gap.FirstIndex)
 			if err := fetchCandidates(ctx, cluster, searched, indexes[:earlierCount], handleEntry); err != nil {
 				return err
@@ -82,21 +86,26 @@ func NewCandidateReader(directory string, selectEntries Selector) audit.EntryRea
 	}
 }
 
-// scanParts returns the distinct candidates in ascending order.
-func scanParts(ctx context.Context, directory, logID string, parts []part, requested part, selectEntries Selector) ([]uint64, error) {
+// scanParts returns the distinct candidates in ascending order, and the parts that they cover: those with a signature of sign.
+func scanParts(ctx context.Context, directory, logID string, sign signFunc, parts []part, requested part, selectEntries Selector) ([]uint64, []part, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	indexesByPart := make([][]uint64, len(parts))
+	indexesByPart, signedParts := make([][]uint64, len(parts)), make([]part, len(parts))
 	for offset, p := range parts {
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			return p.openTable(directory, decisionsFile, func(file *parquet.File) error {
-				if err := p.checkDecisions(file, logID); err != nil {
-					return err
+			manifest, err := p.readManifest(directory)
+			if err != nil {
+				return err
+			}
+			return p.openDecisions(directory, logID, manifest, func(file *parquet.File) error {
+				if !manifest.isSignedBy(sign) {
+					return nil
 				}
-				scan := &partScan{part: p, directory: directory, decisions: file, requested: requested}
+				signedParts[offset] = p
+				scan := &partScan{part: p, directory: directory, manifest: manifest, decisions: file, requested: requested}
 				err := selectEntries(ctx, scan)
 				slices.Sort(scan.indexes)
 				indexesByPart[offset] = slices.Compact(scan.indexes)
@@ -105,7 +114,7 @@ func scanParts(ctx context.Context, directory, logID string, parts []part, reque
 		})
 	}
 	err := group.Wait()
-	return slices.Concat(indexesByPart...), err
+	return slices.Concat(indexesByPart...), slices.DeleteFunc(signedParts, func(p part) bool { return p == part{} }), err
 }
 
 func fetchCandidates(ctx context.Context, cluster *client.Client, searched audit.LogRange, indexes []uint64, handleEntry func(*verify.Decision) error) error {
@@ -146,11 +155,7 @@ func SelectByItem(itemDigests [][]byte) Selector {
 		if err := scan.addUnlistedEntries(); err != nil {
 			return err
 		}
-		return scan.openTable(scan.directory, itemsFile, func(items *parquet.File) error {
-			expected, _ := scan.decisions.Lookup(filterChecksumKey)
-			if checksum, err := computeFilterChecksum(items); err != nil || checksum != expected {
-				return errors.Join(errors.New("its Bloom filters are damaged or of another part; delete its directory, and export again"), err)
-			}
+		return scan.openTable(scan.directory, itemsFile, scan.manifest, func(items *parquet.File) error {
 			for _, group := range items.RowGroups() {
 				if err := scan.addItemMatches(group, isSelected); err != nil {
 					return err

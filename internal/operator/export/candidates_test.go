@@ -35,6 +35,15 @@ func computeItemDigest(index uint64, item int) [32]byte {
 	return sha256.Sum256(binary.AppendUvarint([]byte{byte(item)}, index))
 }
 
+func signAsExporter(description []byte) []byte {
+	return genesistest.DeriveKey("exporter").Sign(signing.Hash("test", description))
+}
+
+func findCandidates(t testing.TB, directory, logID string, parts []part, requested part, selectEntries Selector) ([]uint64, error) {
+	indexes, _, err := scanParts(t.Context(), directory, logID, signAsExporter, parts, requested, selectEntries)
+	return indexes, err
+}
+
 // writeSyntheticExport writes commits of 64 validators with distinct items, and no votes table.
 func writeSyntheticExport(t testing.TB, entryCount, partEntryCount uint64) (directory string, parts []part) {
 	directory = t.TempDir()
@@ -54,7 +63,7 @@ func writeSyntheticExport(t testing.TB, entryCount, partEntryCount uint64) (dire
 					return err
 				}
 			}
-			return writer.publish("log")
+			return writer.publish("log", signAsExporter)
 		})
 	}
 	require.NoError(t, group.Wait())
@@ -67,11 +76,11 @@ func TestItemsAreFoundInEveryRowGroupOfTheRequestedRange(t *testing.T) {
 	for _, index := range []uint64{0, 1, 7_000, 14_999, 15_000, 29_998, 29_999} {
 		digests = append(digests, new(computeItemDigest(index, 21))[:], new(computeItemDigest(index, 0))[:])
 	}
-	indexes := require.Value(scanParts(t.Context(), directory, "log", parts, part{1, 29_999}, SelectByItem(digests)))
+	indexes := require.Value(findCandidates(t, directory, "log", parts, part{1, 29_999}, SelectByItem(digests)))
 	if expected := []uint64{1, 7_000, 14_999, 15_000, 29_998}; !slices.Equal(indexes, expected) {
 		t.Errorf("candidates are %d, expected %d", indexes, expected)
 	}
-	_, err := scanParts(t.Context(), directory, "other", parts, part{0, 1}, SelectByItem(digests))
+	_, err := findCandidates(t, directory, "other", parts, part{0, 1}, SelectByItem(digests))
 	require.ErrorContains(t, err, `export of log "log"`)
 }
 
@@ -80,14 +89,14 @@ func TestDamagedBloomFilterIsAnError(t *testing.T) {
 	directory, parts := writeSyntheticExport(t, 100, 100)
 	path := filepath.Join(directory, parts[0].formatName(), itemsFile)
 	content := require.Value(os.ReadFile(path))
-	require.NoError(t, parts[0].openTable(directory, itemsFile, func(file *parquet.File) error {
+	require.NoError(t, parts[0].openTable(directory, itemsFile, nil, func(file *parquet.File) error {
 		const maxHeaderBytes = 32
 		column := file.Metadata().RowGroups[0].Columns[1].MetaData
 		clear(content[column.BloomFilterOffset+maxHeaderBytes : column.BloomFilterOffset+int64(column.BloomFilterLength)])
 		return os.WriteFile(path, content, 0o600)
 	}))
-	_, err := scanParts(t.Context(), directory, "log", parts, parts[0], SelectByItem([][]byte{new(computeItemDigest(1, 1))[:]}))
-	require.ErrorContains(t, err, "Bloom filters are damaged")
+	_, err := findCandidates(t, directory, "log", parts, parts[0], SelectByItem([][]byte{new(computeItemDigest(1, 1))[:]}))
+	require.ErrorContains(t, err, "items.parquet: its SHA-256 differs")
 }
 
 func TestPartThatOverlapsAnotherIsNotPublished(t *testing.T) {
@@ -95,7 +104,7 @@ func TestPartThatOverlapsAnotherIsNotPublished(t *testing.T) {
 	writer := require.Value(createPart(directory, 9))
 	defer writer.discard()
 	require.NoError(t, writer.addEntry(entryRows{}))
-	require.ErrorContains(t, writer.publish("log"), "another export has written")
+	require.ErrorContains(t, writer.publish("log", signAsExporter), "another export has written")
 }
 
 func BenchmarkCandidates(b *testing.B) {
@@ -110,7 +119,7 @@ func BenchmarkCandidates(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				b.ReportMetric(float64(len(require.Value(scanParts(b.Context(), directory, "log", parts, part{0, math.MaxUint64}, selector)))), "candidates")
+				b.ReportMetric(float64(len(require.Value(findCandidates(b, directory, "log", parts, part{0, math.MaxUint64}, selector)))), "candidates")
 			}
 		})
 	}

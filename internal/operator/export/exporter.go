@@ -183,7 +183,7 @@ func (e Exporter) writePart(entry *pendingEntry, pending <-chan *pendingEntry) e
 			entry = nil
 		}
 	}
-	if err := writer.publish(e.Cluster.GetLog().ID.String()); err != nil || entry == nil {
+	if err := writer.publish(e.Cluster.GetLog().ID.String(), e.Cluster.SignExport); err != nil || entry == nil {
 		return err
 	}
 	return entry.err

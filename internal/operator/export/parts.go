@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
@@ -20,6 +19,7 @@ import (
 const (
 	partNameFormat       = "entries-%013d-%013d"
 	directoryPermissions = 0o750
+	filePermissions      = 0o640
 	readBatchRows        = 4096
 )
 
@@ -52,13 +52,9 @@ func listParts(directory string, firstIndex, endIndex uint64) (parts []part, err
 	return parts, err
 }
 
-// openTable calls useFile with one table of a part.
-func (p part) openTable(directory, table string, useFile func(*parquet.File) error) error {
-	return openParquetFile(filepath.Join(directory, p.formatName(), table), useFile)
-}
-
-func openParquetFile(path string, useFile func(*parquet.File) error) error {
-	file, err := os.Open(path)
+// openTable calls useFile with one table of a part, after it has compared the file with manifest.
+func (p part) openTable(directory, table string, manifest *partManifest, useFile func(*parquet.File) error) error {
+	file, err := os.Open(filepath.Join(directory, p.formatName(), table))
 	if err != nil {
 		return err
 	}
@@ -67,7 +63,10 @@ func openParquetFile(path string, useFile func(*parquet.File) error) error {
 	if err != nil {
 		return err
 	}
-	opened, err := parquet.OpenFile(file, info.Size(), parquet.SkipPageIndex(true))
+	var opened *parquet.File
+	if err = manifest.checkFile(file); err == nil {
+		opened, err = parquet.OpenFile(file, info.Size(), parquet.SkipPageIndex(true))
+	}
 	if err == nil {
 		err = useFile(opened)
 	}
@@ -77,17 +76,16 @@ func openParquetFile(path string, useFile func(*parquet.File) error) error {
 	return nil
 }
 
-// computeFilterChecksum covers the Bloom filters of file, which have no checksum in Parquet. A damaged one would hide an item.
-func computeFilterChecksum(file *parquet.File) (string, error) {
-	checksum := crc32.NewIEEE()
-	for _, group := range file.Metadata().RowGroups {
-		for _, column := range group.Columns {
-			if _, err := io.CopyN(checksum, io.NewSectionReader(file, column.MetaData.BloomFilterOffset, file.Size()), int64(column.MetaData.BloomFilterLength)); err != nil {
-				return "", err
-			}
+// openDecisions calls useFile with the decisionsFile of this part of the log.
+func (p part) openDecisions(directory, logID string, manifest *partManifest, useFile func(*parquet.File) error) error {
+	return p.openTable(directory, decisionsFile, manifest, func(file *parquet.File) error {
+		if err := p.checkDecisions(file, logID); err != nil {
+			return err
+		} else if manifest != nil && manifest.Part != p.formatName() {
+			return fmt.Errorf("it was exported as %q", manifest.Part)
 		}
-	}
-	return fmt.Sprintf("%08x", checksum.Sum32()), nil
+		return useFile(file)
+	})
 }
 
 // scanRows reads the columns of Row. handleRow must not keep its argument.
@@ -119,14 +117,18 @@ func (p part) checkDecisions(file *parquet.File, logID string) error {
 	return nil
 }
 
-// checkTables returns an error if a table of the part is absent or truncated. It reads only their footers.
+// checkTables returns an error if a table of the part is absent, damaged or of another part. Without a manifest, it reads only their footers.
 func (p part) checkTables(directory, logID string) error {
 	acceptFile := func(*parquet.File) error { return nil }
-	if err := cmp.Or(
-		p.openTable(directory, decisionsFile, func(file *parquet.File) error { return p.checkDecisions(file, logID) }),
-		p.openTable(directory, votesFile, acceptFile),
-		p.openTable(directory, itemsFile, acceptFile),
-	); err != nil {
+	manifest, err := p.readManifest(directory)
+	if err == nil {
+		err = cmp.Or(
+			p.openDecisions(directory, logID, manifest, acceptFile),
+			p.openTable(directory, votesFile, manifest, acceptFile),
+			p.openTable(directory, itemsFile, manifest, acceptFile),
+		)
+	}
+	if err != nil {
 		return fmt.Errorf("%w; delete its directory, and export again", err)
 	}
 	return nil
@@ -136,7 +138,11 @@ func (p part) checkTables(directory, logID string) error {
 func (p part) checkHistory(ctx context.Context, cluster *client.Client, directory string, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return p.openTable(directory, decisionsFile, func(file *parquet.File) error {
+	manifest, err := p.readManifest(directory)
+	if err != nil {
+		return err
+	}
+	return p.openTable(directory, decisionsFile, manifest, func(file *parquet.File) error {
 		if err := p.checkDecisions(file, cluster.GetLog().ID.String()); err != nil {
 			return err
 		}

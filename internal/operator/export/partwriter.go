@@ -23,10 +23,9 @@ const (
 
 // The keys of the metadata in decisionsFile.
 const (
-	logIDKey          = "declog.log_id"
-	lastEntryKey      = "declog.last_entry_digest"
-	unlistedCountKey  = "declog.unlisted_evidence_count"
-	filterChecksumKey = "declog.item_filter_checksum"
+	logIDKey         = "declog.log_id"
+	lastEntryKey     = "declog.last_entry_digest"
+	unlistedCountKey = "declog.unlisted_evidence_count"
 )
 
 type tableWriter[Row any] struct {
@@ -35,7 +34,7 @@ type tableWriter[Row any] struct {
 }
 
 func (t *tableWriter[Row]) createFile(path string, options ...parquet.WriterOption) (err error) {
-	t.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
+	t.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, filePermissions)
 	t.GenericWriter = parquet.NewGenericWriter[Row](t.file, append(options, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowGroupRows))...)
 	return err
 }
@@ -99,18 +98,14 @@ func isUnlisted(evidenceState string) bool {
 	return evidenceState == evidenceRedacted || evidenceState == evidenceLost
 }
 
-func (w *partWriter) publish(logID string) error {
-	if err := errors.Join(w.votes.syncFile(), w.items.syncFile(), openParquetFile(w.items.file.Name(), func(items *parquet.File) error {
-		checksum, err := computeFilterChecksum(items)
-		w.decisions.SetKeyValueMetadata(filterChecksumKey, checksum)
-		return err
-	})); err != nil {
-		return err
-	}
+func (w *partWriter) publish(logID string, sign signFunc) error {
 	w.decisions.SetKeyValueMetadata(logIDKey, logID)
 	w.decisions.SetKeyValueMetadata(lastEntryKey, audit.HashEntry(w.lastEntry))
 	w.decisions.SetKeyValueMetadata(unlistedCountKey, strconv.Itoa(w.unlistedCount))
-	if err := w.decisions.syncFile(); err != nil {
+	if err := errors.Join(w.decisions.syncFile(), w.votes.syncFile(), w.items.syncFile()); err != nil {
+		return err
+	}
+	if err := w.writeManifest(sign); err != nil {
 		return err
 	}
 	if others, err := listParts(w.exportDirectory, w.firstIndex, w.endIndex); err != nil {

@@ -1,6 +1,6 @@
 // Package export writes verified entries as Parquet files, and selects from them the candidates of a redaction or a recount.
 //
-// An export is a directory of parts. A part is an immutable directory with three tables for a range of consecutive entries.
+// An export is a directory of parts. A part is an immutable directory with a manifest and three tables for a range of consecutive entries.
 // It appears by one rename, so a part is whole or absent. Parts never overlap, and their names are the only record of progress.
 package export
 
@@ -96,7 +96,7 @@ func buildRows(decision *verify.Decision, manifest *pb.Manifest, evidenceState s
 	rows := entryRows{entry: decision.Entry, decision: decisionRow{
 		tallyColumns: tallyColumns{
 			Index: decision.Index, Outcome: summary.Outcome, Endorsers: decision.Endorsers.Encode(), Rejecters: decision.Rejecters.Encode(),
-			ruleKey: ruleKey{summary.ConfigurationSequence, summary.Domain, decision.Entry.GetDecision().GetPanel(), summary.WaivedLineage},
+			ruleKey: ruleKey{summary.ConfigurationSequence, summary.Domain, decision.PinnedPanel.GetNumber(), summary.WaivedLineage},
 		},
 		Time: time.UnixMilli(decision.Entry.GetLedgerTimeMs()), EscalationReason: summary.EscalationReason, Reason: summary.Reason,
 		ProposalID: hex.EncodeToString(decision.ProposalID[:]), Client: summary.Client, Caller: summary.Caller, IdempotencyKey: summary.IdempotencyKey,
