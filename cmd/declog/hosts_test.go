@@ -40,6 +40,7 @@ func TestHostByHostDeployment(t *testing.T) {
 		if err := tomlfile.Read("../../deploy/node.toml", &config); err != nil {
 			return err
 		}
+		config.Archive.HotWindowBytes = 256 << 20 // The default exceeds the free space of some test machines.
 		basePort, err := ports.Reserve(3 * hostCount)
 		if err != nil {
 			return err

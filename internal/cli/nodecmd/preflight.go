@@ -13,7 +13,7 @@ import (
 )
 
 func NewPreflightCommand(app *console.Application) *cobra.Command {
-	var configPath string
+	var configPath, judgeVersion string
 	var peerTimeout time.Duration
 	command := &cobra.Command{
 		Use:   "preflight --config NODE.toml",
@@ -26,7 +26,7 @@ while the validator is stopped. The exit code is 1 if a check fails; warnings do
 			if err != nil {
 				return err
 			}
-			results := preflight.RunChecks(command.Context(), config, peerTimeout)
+			results := preflight.RunChecks(command.Context(), config, peerTimeout, judgeVersion)
 			for _, result := range results {
 				app.PrintText("%-8s %-18s %s", result.Status, result.Name, console.EscapeText(result.Detail))
 			}
@@ -43,6 +43,7 @@ while the validator is stopped. The exit code is 1 if a check fails; warnings do
 	}
 	command.Flags().StringVar(&configPath, "config", "", "the validator's node.toml")
 	command.Flags().DurationVar(&peerTimeout, "wait", 0, "how long to wait for peers that run this check at the same time; each must then answer")
+	command.Flags().StringVar(&judgeVersion, "judge-version", "", "the `VERSION` in force, if governance has switched the lineage since the epoch began")
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
 }

@@ -22,7 +22,7 @@ import (
 // requirePreflightResult runs preflight, and requires a result whose "name status detail" contains expectedText.
 func requirePreflightResult(ctx context.Context, t *testing.T, config node.Config, expectedText string) {
 	t.Helper()
-	results := preflight.RunChecks(ctx, config, 0)
+	results := preflight.RunChecks(ctx, config, 0, "")
 	if !slices.ContainsFunc(results, func(result preflight.Result) bool {
 		return strings.Contains(result.Name+" "+result.Status+" "+result.Detail, expectedText)
 	}) {
@@ -36,6 +36,7 @@ func TestPreflightChecksThePeersOfAMovedCluster(t *testing.T) {
 	require.NoError(t, cluster.Erase(0))
 	config := require.Value(node.ReadConfig(cluster.deployment.GetNodeConfigPath(0)))
 	requirePreflightResult(ctx, t, config, "peers pass 3 of 3")
+	requirePreflightResult(ctx, t, config, "addresses pass")
 
 	other := proto.CloneOf(cluster.deployment.Log.Genesis)
 	other.Configuration.Parameters.CooldownMs++

@@ -23,9 +23,9 @@ const (
 	syncCount = 25
 	// syncBytes is about what a validator writes per block at peak load.
 	syncBytes = 128 << 10
-	// syncsPerLeaderTimeout bounds the median fsync. A new leader needs several in sequence to prove progress.
-	syncsPerLeaderTimeout = 10
-	gibibyte              = 1 << 30
+	// A new leader needs minSyncsPerLeaderTimeout fsyncs in sequence to prove progress. syncsPerLeaderTimeout leaves a margin.
+	minSyncsPerLeaderTimeout, syncsPerLeaderTimeout = 2, 10
+	gibibyte                                        = 1 << 30
 )
 
 func checkDisk(config node.Config, self *node.Identity) []Result {
@@ -36,7 +36,7 @@ func checkDisk(config node.Config, self *node.Identity) []Result {
 		checkDataIdentity(config.DataDirectory, self),
 		checkWatermarkDirectory(config, self),
 		checkSpace(config.DataDirectory, cmp.Or(config.Archive.HotWindowBytes, storage.DefaultHotBytes)),
-		checkSync(config.DataDirectory, time.Duration(self.Log.Parameters.GetLeaderTimeoutMs())*time.Millisecond/syncsPerLeaderTimeout),
+		checkSync(config.DataDirectory, time.Duration(self.Log.Parameters.GetLeaderTimeoutMs())*time.Millisecond),
 	}
 }
 
@@ -108,13 +108,13 @@ func checkSpace(directory string, windowBytes uint64) Result {
 	}
 	status := StatusPass
 	if usableBytes < windowBytes {
-		status = StatusWarning
+		status = StatusFail
 	}
 	return newResult(name, status, "%s can hold %.1f GiB; archive.hot_window_bytes needs %.1f GiB",
 		directory, float64(usableBytes)/gibibyte, float64(windowBytes)/gibibyte)
 }
 
-func checkSync(directory string, limit time.Duration) Result {
+func checkSync(directory string, leaderTimeout time.Duration) Result {
 	const name = "fsync"
 	durations, err := measureSyncs(directory)
 	if err != nil {
@@ -122,11 +122,14 @@ func checkSync(directory string, limit time.Duration) Result {
 	}
 	slices.Sort(durations)
 	median, status := durations[len(durations)/2], StatusPass
+	limit, target := leaderTimeout/minSyncsPerLeaderTimeout, leaderTimeout/syncsPerLeaderTimeout
 	if median > limit {
+		status = StatusFail
+	} else if median > target {
 		status = StatusWarning
 	}
-	return newResult(name, status, "a write of %d KiB with fsync takes %s (median) to %s (maximum); the limit for the median is %s",
-		syncBytes>>10, median.Round(10*time.Microsecond), slices.Max(durations).Round(10*time.Microsecond), limit)
+	return newResult(name, status, "a write of %d KiB with fsync takes %s (median) to %s (maximum); the median should be at most %s, and must be at most %s",
+		syncBytes>>10, median.Round(10*time.Microsecond), slices.Max(durations).Round(10*time.Microsecond), target, limit)
 }
 
 func measureSyncs(directory string) (durations []time.Duration, err error) {

@@ -1,6 +1,8 @@
 package preflight
 
 import (
+	"context"
+	"errors"
 	"io"
 	"log"
 	"net"
@@ -10,6 +12,22 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
 )
+
+// checkOwnAddresses probes the addresses under which others look for this validator, while its ports are open.
+// A timeout is no failure, because some networks route no connection from a host to its own public address.
+func checkOwnAddresses(ctx context.Context, self *node.Identity) Result {
+	const name = "addresses"
+	validator := self.Log.Validators[self.Self]
+	err := probePeer(ctx, self, self.Self).err
+	if err == nil {
+		return newResult(name, StatusPass, "this host answers at the validator's addresses")
+	}
+	status := StatusFail
+	if errors.Is(err, context.DeadlineExceeded) {
+		status = StatusWarning
+	}
+	return newResult(name, status, "the log has the addresses %s and %s, which must lead to peer_listen and api_listen: %v", validator.GetPeerAddress(), validator.GetApiAddress(), err)
+}
 
 // openPorts listens on the validator's addresses until closePorts is called, and answers probes on them.
 func openPorts(config node.Config, self *node.Identity) (results []Result, closePorts func()) {

@@ -2,6 +2,7 @@
 package preflight
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -33,7 +34,8 @@ func newResult(name, status, format string, arguments ...any) Result {
 
 // RunChecks returns the result of each check. For up to peerTimeout, it answers the checks of other hosts and repeats
 // its own, so that hosts can test their network before any validator runs. With 0, it asks each peer once.
-func RunChecks(ctx context.Context, config node.Config, peerTimeout time.Duration) []Result {
+// judgeVersion is the version in force, or empty for that with which the epoch began. A validator's key cannot read later changes.
+func RunChecks(ctx context.Context, config node.Config, peerTimeout time.Duration, judgeVersion string) []Result {
 	identity, err := node.Inspect(ctx, config)
 	if err != nil {
 		return []Result{newResult("configuration", StatusFail, "%v", err)}
@@ -42,11 +44,14 @@ func RunChecks(ctx context.Context, config node.Config, peerTimeout time.Duratio
 		[]Result{describeIdentity(identity), checkKeyFile(config.KeyFile)},
 		checkDisk(config, identity),
 		checkBucket(ctx, config.Archive.S3),
-		checkJudge(ctx, config, identity),
+		checkJudge(ctx, config, identity, judgeVersion),
 	)
 	// The ports open only now, because a peer stops listening soon after all hosts have answered it.
 	ports, closePorts := openPorts(config, identity)
 	defer closePorts()
+	if identity.Self >= 0 && identity.Self < len(identity.Log.Validators) && !slices.ContainsFunc(ports, func(port Result) bool { return port.Status == StatusFail }) {
+		ports = append(ports, checkOwnAddresses(ctx, identity))
+	}
 	return slices.Concat(local, ports, checkPeers(ctx, identity, peerTimeout))
 }
 
@@ -71,7 +76,7 @@ func checkKeyFile(path string) Result {
 	return newResult(name, StatusPass, "%s has mode %04o", path, info.Mode().Perm())
 }
 
-func checkJudge(ctx context.Context, config node.Config, identity *node.Identity) []Result {
+func checkJudge(ctx context.Context, config node.Config, identity *node.Identity, judgeVersion string) []Result {
 	const name = "judge"
 	if len(config.Agents) == 0 {
 		return []Result{newResult(name, StatusWarning, "the judge is simulated")}
@@ -93,10 +98,9 @@ func checkJudge(ctx context.Context, config node.Config, identity *node.Identity
 			agent.Address, agent.JudgeVersion, time.Since(startedAt).Round(time.Millisecond)))
 	}
 	if identity.Self >= 0 {
-		// This is no failure, because governance may have changed the version since the epoch began.
-		version := identity.Log.ListPeers()[identity.Self].GetJudgeVersion()
+		version := cmp.Or(judgeVersion, identity.Log.ListPeers()[identity.Self].GetJudgeVersion())
 		if !slices.ContainsFunc(config.Agents, func(agent remote.Config) bool { return agent.JudgeVersion == version }) {
-			results = append(results, newResult(name, StatusWarning, "no agent has judge_version %q, with which the epoch began", version))
+			results = append(results, newResult(name, StatusFail, "no agent has judge_version %q; if governance has switched the lineage since the epoch began, name the version in force with --judge-version", version))
 		}
 	}
 	return results
