@@ -19,7 +19,8 @@ groups:
           runbook: "docs/operations/monitoring.md#declogquorumatrisk"
       - alert: DeclogDomainNotCommitting
         expr: |
-          topk by (job, domain) (1, sum by (job, domain, state) (avg_over_time(declog_domain_state{state!~"active|observed"}[10m])))
+          topk by (job, domain) (1, sum by (job, domain, state) (avg_over_time(declog_domain_state{state!~"active|observed"}[10m]))
+              and sum by (job, domain, state) (declog_domain_state) > 0)
             and on (job, domain) quantile by (job, domain) (0.5, declog_domain_state{state="active"}) < 1
             unless on (job, domain) quantile by (job, domain) (0.5, declog_domain_state{state="observed"}) == 1
         for: 1m
@@ -27,6 +28,15 @@ groups:
         annotations:
           summary: "Domain {{ $labels.domain }} is {{ $labels.state }}"
           runbook: "docs/operations/monitoring.md#declogdomainnotcommitting"
+      - alert: DeclogJudgesFailing
+        expr: |
+          quantile by (job, domain, lineage) (0.5, declog_judge_fault_tolerance_validators)
+            < on (job, lineage) group_left sum by (job, lineage) (declog_judge_failing)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Domain {{ $labels.domain }} is blocked, because the judges of lineage {{ $labels.lineage }} fail or are rate-limited"
+          runbook: "docs/operations/monitoring.md#declogjudgesfailing"
       - alert: DeclogLineageDeviating
         expr: quantile by (job, lineage) (0.5, declog_lineage_deviating) > 0
         for: 1m

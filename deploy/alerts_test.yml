@@ -36,6 +36,27 @@ tests:
       - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogDomainNotCommitting", alertstate="firing"})'
         eval_time: 100m
         exp_samples: [{labels: '{severity="page", domain="access", state="suspended"}', value: 1}]
+  - name: DeclogDomainNotCommitting after a recovery
+    interval: 1m
+    input_series:
+      - {series: 'declog_domain_state{job="declog", instance="a", domain="access", state="active"}', values: 0x26 1x1 0x90}
+      - {series: 'declog_domain_state{job="declog", instance="a", domain="access", state="uncalibrated"}', values: 1x26 0x92}
+      - {series: 'declog_domain_state{job="declog", instance="a", domain="access", state="suspended"}', values: 0x28 1x90}
+    promql_expr_test:
+      - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogDomainNotCommitting", alertstate="firing"})'
+        eval_time: 31m
+        exp_samples: [{labels: '{severity="page", domain="access", state="suspended"}', value: 1}]
+  - name: DeclogJudgesFailing
+    interval: 1m
+    input_series:
+      - {series: 'declog_judge_fault_tolerance_validators{job="declog", instance="a", domain="access", lineage="x"}', values: 1x120}
+      - {series: 'declog_judge_failing{job="declog", instance="a", lineage="x"}', values: 1x120}
+      - {series: 'declog_judge_failing{job="declog", instance="b", lineage="x"}', values: 0x29 1x90}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="DeclogJudgesFailing", alertstate="firing"}[30m])', eval_time: 29m}
+      - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogJudgesFailing", alertstate="firing"})'
+        eval_time: 100m
+        exp_samples: [{labels: '{severity="page", domain="access", lineage="x"}', value: 1}]
   - name: DeclogRedundancyLow
     interval: 1m
     input_series:

@@ -40,6 +40,7 @@ func (c sampleCollector) Collect(metrics chan<- prometheus.Metric) {
 		s.sendReplica(status)
 		s.sendArchive(status.GetArchive())
 		s.sendHealth(sample.Health)
+		s.sendJudgeFault(sample.Governance, status)
 		s.sendDrift(status.GetDrift())
 		s.sendEscalations(status.GetEscalations(), status.GetLedgerTimeMs())
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/server/health"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -28,8 +29,9 @@ const (
 // Sample is the state of a validator at one moment.
 type Sample struct {
 	Status *pb.GetStatusResponse
-	// Health is nil until the replica has caught up.
+	// Health and Governance are zero until the replica has caught up.
 	Health          *health.Report
+	Governance      governance.State
 	SubmissionCount int64
 }
 

@@ -6,10 +6,13 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -60,5 +63,29 @@ func BenchmarkObserveEntry(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		observers.ObserveEntries(entries)
+	}
+}
+
+func TestJudgeFaultStatesTheToleranceOfItsLineage(t *testing.T) {
+	log := genesistest.New(64, signing.Ed25519Verifier{}).Log
+	state, status := governance.State{Log: log}, &pb.GetStatusResponse{Validator: log.Validators[0].GetName(), Ready: true}
+	collector := prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) { sink(metrics).sendJudgeFault(state, status) })
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector)
+	for fault, expected := range map[string]float64{"": 0, "rate limit": 1} {
+		status.JudgeFault = fault
+		if actual := require.Value(registry.Gather())[0].GetMetric()[0].GetGauge().GetValue(); actual != expected {
+			t.Errorf("declog_judge_failing is %g with the fault %q, expected %g", actual, fault, expected)
+		}
+	}
+	metrics := require.Value(registry.Gather())[1].GetMetric()
+	if len(metrics) != len(log.ListDomains()) {
+		t.Errorf("the tolerance has %d metrics, expected one per domain", len(metrics))
+	}
+	for _, metric := range metrics {
+		rule := log.FindDomain(metric.GetLabel()[0].GetValue()).Rule
+		if tolerance, expected := metric.GetGauge().GetValue(), 8-rule.EnforceBudgets().GetMinimum(0); tolerance != float64(expected) {
+			t.Errorf("the tolerance is %g, expected %d", tolerance, expected)
+		}
 	}
 }

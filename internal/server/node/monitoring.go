@@ -48,7 +48,8 @@ func (n *node) takeSample(ctx context.Context) (monitoring.Sample, error) {
 	}
 	sample := monitoring.Sample{Status: status, SubmissionCount: n.server.CountSubmissions()}
 	if backend := n.backend.Load(); backend != nil && backend.Replica.GetView() != nil {
-		sample.Health = health.Assess(backend.Replica.GetGovernance(), status)
+		sample.Governance = backend.Replica.GetGovernance()
+		sample.Health = health.Assess(sample.Governance, status)
 	}
 	return sample, nil
 }
