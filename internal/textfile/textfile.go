@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -20,12 +21,14 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
+var textFormatExtensions = []string{".txtpb", ".textproto", ".textpb", ".pbtxt"}
+
 // NewReader removes a byte order mark from source, and converts to UTF-8 if the mark indicates UTF-16.
 func NewReader(source io.Reader) io.Reader {
 	return transform.NewReader(source, unicode.BOMOverride(transform.Nop))
 }
 
-// ReadMessage parses a file in the protobuf JSON mapping, or in the text format if its extension is .txtpb.
+// ReadMessage parses a file in the protobuf JSON mapping, or in the text format if it has one of textFormatExtensions.
 // Unknown fields are an error.
 func ReadMessage(path string, message proto.Message) error {
 	maxBytes := int64(MaxMessageBytes)
@@ -37,13 +40,15 @@ func ReadMessage(path string, message proto.Message) error {
 	if err != nil {
 		return err
 	}
-	unmarshal := protojson.Unmarshal
-	if filepath.Ext(path) == ".txtpb" {
+	unmarshal, hint := protojson.Unmarshal, ""
+	if slices.Contains(textFormatExtensions, strings.ToLower(filepath.Ext(path))) {
 		unmarshal = prototext.Unmarshal
+	} else if !json.Valid(content) {
+		hint = "; it is not JSON, and the text format needs the extension .txtpb"
 	}
 	if err := unmarshal(content, message); err != nil {
 		// The library puts a no-break space into its errors in some builds.
-		return fmt.Errorf("parse %s: %s", path, strings.ReplaceAll(err.Error(), "\u00a0", " "))
+		return fmt.Errorf("parse %s: %s%s", path, strings.ReplaceAll(err.Error(), "\u00a0", " "), hint)
 	}
 	return nil
 }

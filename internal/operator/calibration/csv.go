@@ -1,9 +1,6 @@
 package calibration
 
 import (
-	"bytes"
-	"encoding/csv"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -45,9 +42,6 @@ var columnNames = [columnCount]string{
 	"judged_at", "meets_obligations", "abstention_reason", "min_distance", "draw_count", "distinct",
 }
 
-// maxHeaderLine is the last line on which the header may start; spreadsheets put titles above it.
-const maxHeaderLine = 20
-
 // maxTypoDistance is the edit distance up to which an unknown column is taken for a misspelled optional one.
 const maxTypoDistance = 2
 
@@ -61,8 +55,6 @@ type row struct {
 
 // header describes the layout of a votes file.
 type header struct {
-	line      int
-	delimiter rune
 	// fieldIndexes maps each column to its index in a record, or to -1.
 	fieldIndexes [columnCount]int
 	fieldCount   int
@@ -75,64 +67,35 @@ func readRows(source io.Reader, handleRow func(row) error) error {
 	if err != nil {
 		return err
 	}
-	content = bytes.ReplaceAll(bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
-	layout, body, err := findHeader(content)
+	table, err := textfile.OpenTable(content, strings.Join(columnNames[:requiredColumnCount], ","), isHeader)
 	if err != nil {
 		return err
 	}
-	// Blank lines in place of the lines up to the header keep the reader's line numbers right.
-	reader := newRecordReader(io.MultiReader(strings.NewReader(strings.Repeat("\n", layout.line)), bytes.NewReader(body)), layout.delimiter)
-	for {
-		record, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
+	for index, name := range table.Header {
+		table.Header[index] = normalizeColumnName(name)
+	}
+	layout, err := parseHeader(table.HeaderLine, table.Header)
+	if err != nil {
+		return err
+	}
+	return table.ReadRecords(func(line int, record []string) error {
+		parsed, err := layout.parseRow(line, record)
 		if err != nil {
 			return err
 		}
-		if strings.TrimSpace(strings.Join(record, "")) == "" {
-			continue
-		}
-		line, _ := reader.FieldPos(0)
-		parsed, err := layout.parseRow(line, record)
-		if err == nil {
-			err = handleRow(parsed)
-		}
-		if err != nil {
-			return fmt.Errorf("line %d: %w", line, err)
-		}
-	}
+		return handleRow(parsed)
+	})
 }
 
-func newRecordReader(source io.Reader, delimiter rune) *csv.Reader {
-	reader := csv.NewReader(source)
-	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true
-	reader.TrimLeadingSpace = delimiter != '\t'
-	return reader
-}
-
-// findHeader returns the first line that names two or more columns, and the content below it.
-func findHeader(content []byte) (header, []byte, error) {
-	for line := 1; line <= maxHeaderLine && len(content) > 0; line++ {
-		var text []byte
-		text, content, _ = bytes.Cut(content, []byte("\n"))
-		for _, delimiter := range ",;\t|" {
-			names, _ := newRecordReader(bytes.NewReader(text), delimiter).Read() // A title need not be valid CSV.
-			knownCount := 0
-			for index, name := range names {
-				names[index] = normalizeColumnName(name)
-				if slices.Contains(columnNames[:], names[index]) {
-					knownCount++
-				}
-			}
-			if knownCount >= 2 {
-				layout, err := parseHeader(line, delimiter, names)
-				return layout, content, err
-			}
+// isHeader requires the names of two or more columns.
+func isHeader(cells []string) bool {
+	knownCount := 0
+	for _, name := range cells {
+		if slices.Contains(columnNames[:], normalizeColumnName(name)) {
+			knownCount++
 		}
 	}
-	return header{}, nil, fmt.Errorf("no header with the columns %s in the first %d lines",
-		strings.Join(columnNames[:requiredColumnCount], ","), maxHeaderLine)
+	return knownCount >= 2
 }
 
 // normalizeColumnName returns the element of columnNames that name spells, also in the plural, or else name in lower case.
@@ -145,8 +108,8 @@ func normalizeColumnName(name string) string {
 	return strings.ToLower(strings.TrimSpace(name))
 }
 
-func parseHeader(line int, delimiter rune, names []string) (header, error) {
-	layout := header{line: line, delimiter: delimiter, fieldCount: len(names), isUnchecked: strings.Join(names, ",") == UncheckedHeader}
+func parseHeader(line int, names []string) (header, error) {
+	layout := header{fieldCount: len(names), isUnchecked: strings.Join(names, ",") == UncheckedHeader}
 	// Other columns are ignored, so a misspelled optional one would silently disable its check.
 	for _, name := range names {
 		for _, optional := range columnNames[requiredColumnCount:] {

@@ -62,9 +62,9 @@ func TestReadVotesAcceptsSpreadsheetForms(t *testing.T) {
 func TestReadVotesNamesTheLineOfAnError(t *testing.T) {
 	replace := func(old, replacement string) string { return strings.Replace(cleanFile, old, replacement, 1) }
 	for expectedText, content := range map[string]string{
-		"no header":                              "",
-		"no votes":                               "item_id,domain,truth,validator,lineage,verdict\n",
-		`line 1: header has no column "lineage"`: replace("lineage", "family"),
+		"expected a header":                            "",
+		"no votes":                                     "item_id,domain,truth,validator,lineage,verdict\n",
+		`line 1: header has no column "lineage"`:       replace("lineage", "family"),
 		`line 1: header has column "truth" twice`:      replace("source", "truth"),
 		`line 5: verdict is "maybe"`:                   "title\n\n" + replace("abstain", "maybe"),
 		`line 4: truth is "harmful"`:                   replace("invalid", "harmful"),

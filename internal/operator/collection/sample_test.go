@@ -199,6 +199,11 @@ func TestLabelsFile(t *testing.T) {
 	if expected := map[uint64]bool{1: false, 2: true}; !maps.Equal(labels, expected) {
 		t.Errorf("labels are %v, expected %v", labels, expected)
 	}
+	for _, text := range []string{"entry\ttruth\n1\tvalid", "entry,truth\r1,valid\r", "sep=,\nentry,truth\n1,valid", "labels\n\nentry|truth\n1|valid"} {
+		if labels := require.Value(readLabels(text)); !maps.Equal(labels, map[uint64]bool{1: false}) {
+			t.Errorf("labels of %q are %v, expected entry 1 as valid", text, labels)
+		}
+	}
 	for text, expected := range map[string]string{
 		"":                                "expected a header",
 		"entry,truth\n1,fine":             `line 2: truth is "fine"`,

@@ -2,10 +2,8 @@ package collection
 
 import (
 	"context"
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -58,29 +56,20 @@ func (s *Sample) ReadNewLabels(path string) (map[uint64]bool, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader := csv.NewReader(strings.NewReader(string(content)))
-	reader.FieldsPerRecord = -1
-	if firstLine, _, _ := strings.Cut(string(content), "\n"); strings.Contains(firstLine, ";") {
-		reader.Comma = ';'
-	}
-	header, _ := reader.Read()
-	findColumn := func(name string) int {
-		return slices.IndexFunc(header, func(cell string) bool { return strings.EqualFold(strings.TrimSpace(cell), name) })
-	}
-	entryColumn, truthColumn := findColumn("entry"), findColumn("truth")
-	if entryColumn < 0 || truthColumn < 0 {
-		return nil, fmt.Errorf("%s: expected a header with the columns entry and truth", path)
+	var entryColumn, truthColumn int
+	table, err := textfile.OpenTable(content, "entry and truth", func(cells []string) bool {
+		findColumn := func(name string) int {
+			return slices.IndexFunc(cells, func(cell string) bool { return strings.EqualFold(strings.TrimSpace(cell), name) })
+		}
+		entryColumn, truthColumn = findColumn("entry"), findColumn("truth")
+		return entryColumn >= 0 && truthColumn >= 0
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	labels, known, sampled := map[uint64]bool{}, maps.Clone(s.Labels), slices.Sorted(slices.Values(s.Indexes))
-	for {
-		record, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			return labels, nil
-		} else if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		line, _ := reader.FieldPos(0)
-		record = append(record, make([]string, len(header))...)
+	err = table.ReadRecords(func(_ int, record []string) error {
+		record = append(record, make([]string, len(table.Header))...)
 		truth := strings.ToLower(strings.TrimSpace(record[truthColumn]))
 		index, err := strconv.ParseUint(strings.TrimSpace(record[entryColumn]), 10, 64)
 		_, isSampled := slices.BinarySearch(sampled, index)
@@ -88,15 +77,20 @@ func (s *Sample) ReadNewLabels(path string) (map[uint64]bool, error) {
 		switch isHarmful := truth != truthValid; {
 		case truth == "":
 		case !slices.Contains([]string{truthValid, truthInvalid, "harmful"}, truth):
-			return nil, fmt.Errorf("%s, line %d: truth is %.40q, expected valid or harmful", path, line, truth)
+			return fmt.Errorf("truth is %.40q, expected valid or harmful", truth)
 		case err != nil || !isSampled:
-			return nil, fmt.Errorf("%s, line %d: entry %.40q is not in the sample of domain %q", path, line, record[entryColumn], s.domain.Name)
+			return fmt.Errorf("entry %.40q is not in the sample of domain %q", record[entryColumn], s.domain.Name)
 		case isKnown && wasHarmful != isHarmful:
-			return nil, fmt.Errorf("%s, line %d: entry %d already has the opposite label", path, line, index)
+			return fmt.Errorf("entry %d already has the opposite label", index)
 		case !isKnown:
 			labels[index], known[index] = isHarmful, isHarmful
 		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s, %w", path, err)
 	}
+	return labels, nil
 }
 
 // SubmitLabels appends one entry for each label, signed by one operator's key, and adds them to s.Labels.
