@@ -27,7 +27,7 @@ var (
 	ErrVerification = errors.New("verification failed")
 )
 
-// ErrThrottled means that most of the client's recent proposals were refused. Nothing was admitted: retry after some minutes.
+// ErrThrottled means that too many of the client's changes that differ only in unattested content have failed. Nothing was admitted: retry after some minutes.
 var ErrThrottled = errors.New("client is throttled")
 
 // ErrMemoryBudget means that the bundle is too large for the memory_bytes of most endpoints. Operators must raise that setting.

@@ -80,7 +80,7 @@ type SubmitRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	SignedProposal *SignedProposal        `protobuf:"bytes,1,opt,name=signed_proposal,json=signedProposal,proto3" json:"signed_proposal,omitempty"`
 	Evidence       *Evidence              `protobuf:"bytes,2,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	// Return once a quorum has stored the evidence, without waiting for the decision.
+	// Return once a quorum has stored the evidence, without waiting for the decision. During an epoch change, the call waits for the decision.
 	Detach bool `protobuf:"varint,3,opt,name=detach,proto3" json:"detach,omitempty"`
 	// Replaces evidence.contents: their concatenation, of at most 256 KiB, as one Snappy block.
 	CompressedContents []byte `protobuf:"bytes,6,opt,name=compressed_contents,json=compressedContents,proto3" json:"compressed_contents,omitempty"`
@@ -1607,7 +1607,7 @@ type GetStatusResponse struct {
 	Usage                  *ResourceUsage `protobuf:"bytes,11,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The latest epoch that the validator knows.
 	Epoch uint64 `protobuf:"varint,30,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// A membership change is ordered, so no proposal is admitted until the next epoch.
+	// An ordered change has closed admission until the next epoch. It admits further proposals before that.
 	EpochEnding bool `protobuf:"varint,31,opt,name=epoch_ending,json=epochEnding,proto3" json:"epoch_ending,omitempty"`
 	// The epoch that an ordered change will begin, or else the current one. Releases before 0.5 leave it 0.
 	OrderedEpoch uint64 `protobuf:"varint,34,opt,name=ordered_epoch,json=orderedEpoch,proto3" json:"ordered_epoch,omitempty"`

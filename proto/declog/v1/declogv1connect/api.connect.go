@@ -104,7 +104,7 @@ type DecisionServiceClient interface {
 	GetEvidenceBatch(context.Context, *v1.GetEvidenceBatchRequest) (*v1.GetEvidenceBatchResponse, error)
 	// ReadBallots returns the signed ballots of consecutive blocks, so that an audit of many entries receives each only once.
 	ReadBallots(context.Context, *v1.ReadBallotsRequest) (*v1.ReadBallotsResponse, error)
-	// GetRationale returns the free text behind one of this validator's votes.
+	// GetRationale returns the free text behind one validator's vote.
 	GetRationale(context.Context, *v1.GetRationaleRequest) (*v1.GetRationaleResponse, error)
 	// SubmitAction orders a governance action and returns its receipt. Repeating it is safe.
 	SubmitAction(context.Context, *v1.SubmitActionRequest) (*v1.SubmitActionResponse, error)
@@ -451,7 +451,7 @@ type DecisionServiceHandler interface {
 	GetEvidenceBatch(context.Context, *v1.GetEvidenceBatchRequest) (*v1.GetEvidenceBatchResponse, error)
 	// ReadBallots returns the signed ballots of consecutive blocks, so that an audit of many entries receives each only once.
 	ReadBallots(context.Context, *v1.ReadBallotsRequest) (*v1.ReadBallotsResponse, error)
-	// GetRationale returns the free text behind one of this validator's votes.
+	// GetRationale returns the free text behind one validator's vote.
 	GetRationale(context.Context, *v1.GetRationaleRequest) (*v1.GetRationaleResponse, error)
 	// SubmitAction orders a governance action and returns its receipt. Repeating it is safe.
 	SubmitAction(context.Context, *v1.SubmitActionRequest) (*v1.SubmitActionResponse, error)
