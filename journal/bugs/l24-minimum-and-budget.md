@@ -30,7 +30,7 @@ A lineage of two whose model hangs used to delay each commit by the judge timeou
 Logging the new escalations as `UNCALIBRATED` without votes would have spared the verifiers a change, but hidden the dissent from the reviewers.
 Several tests assumed that a lineage could exceed its budget beside a commit. That now needs a waiver, so they use one. The simulator's small committees would have lost their panels, and with them that coverage, so their fixture states the minimums of release 0.4.
 
-The fix caused [V5-168](v5-168-stored-budget-below-one-member.md) and [V5-171](v5-171-recount-ignores-enforced-minimum.md).
+[V5-172](v5-172-cost-of-required-minimums.md) has since returned the panels to 32. The fix caused [V5-168](v5-168-stored-budget-below-one-member.md) and [V5-171](v5-171-recount-ignores-enforced-minimum.md).
 
 **A test that had become vacuous.** `TestValidatorsRefuteInventedRejections` needs six rejections to exceed a budget of 5, and then committed with two endorsements, which this fix forbids. It failed only when a later edit of the policies moved its lineage's measured budget back to 5.
 It now asserts that budget, and waives the lineage's minimum. With the refutations ignored, it fails.

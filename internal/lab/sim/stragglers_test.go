@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -32,8 +31,6 @@ type stragglerCase struct {
 	pullDelay time.Duration
 	// limits is nil if only the benchmark runs the case.
 	limits *stragglerResult
-	// exceedsJudgeCalls is set if the limit on judge calls is expected to fail. It must then hold in proportion to the size of the panels.
-	exceedsJudgeCalls bool
 }
 
 // stragglerResult describes the proposals from the onset on. Their latency leaves out that of the slowest judge that answered.
@@ -50,16 +47,7 @@ type stragglerResult struct {
 const (
 	settlingDuration      = 3 * time.Second
 	maxPullsPerAddedJudge = 8
-	// referencePanelSize is the size for which the limits state their judge calls. Higher minimums need larger panels.
-	referencePanelSize = 32
 )
-
-func (s *simulation) getMeanPanelSize() (size float64) {
-	for _, domain := range s.log.ListDomains() {
-		size += float64(domain.Rule.Panels[0].Members.Count()) / float64(len(s.log.ListDomains()))
-	}
-	return size
-}
 
 // countPulls counts the pull requests and the pushed bundles of each request. Pulls of any other target are under the key nil.
 func (s *simulation) countPulls() (pullCounts, pushCounts map[*request]int) {
@@ -90,9 +78,9 @@ var stragglerCases = []stragglerCase{
 	{name: "three paused", faultyCount: 3, apply: func(n *node) { n.setPaused(true) }},
 	{name: "eight down", faultyCount: 8, apply: (*node).cutPower},
 	{name: "eight delayed", faultyCount: 8, apply: delayNode},
-	{name: "liars and eight down", liarCount: 4, faultyCount: 8, apply: (*node).cutPower, limits: &stragglerResult{200 * time.Millisecond, 250 * time.Millisecond, 46, 2, 1}, exceedsJudgeCalls: true},
+	{name: "liars and eight down", liarCount: 4, faultyCount: 8, apply: (*node).cutPower, limits: &stragglerResult{200 * time.Millisecond, 250 * time.Millisecond, 46, 2, 1}},
 	{name: "late evidence", faultyCount: 32, apply: func(n *node) { n.evidenceDelay = 1500 * time.Millisecond }, pullDelay: 1500 * time.Millisecond, limits: &stragglerResult{time.Minute, 2 * time.Second, 42, 1, 0}},
-	{name: "uneven judges", hasUnevenJudges: true, limits: &stragglerResult{100 * time.Millisecond, time.Minute, 33, 2, 0}, exceedsJudgeCalls: true},
+	{name: "uneven judges", hasUnevenJudges: true, limits: &stragglerResult{100 * time.Millisecond, time.Minute, 33, 2, 0}},
 }
 
 // measureStragglers submits to five working validators in turn.
@@ -187,22 +175,11 @@ func TestStragglersCauseNeitherLatencyNorMuchWork(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
 				result := s.measureStragglers(loadShippedCommittee("healthy"), c, 25*time.Millisecond, time.Second)
 				t.Logf("%+v", result)
-				maxJudgeCallCount := c.limits.judgeCallCount
-				if c.exceedsJudgeCalls {
-					maxJudgeCallCount *= s.getMeanPanelSize() / referencePanelSize
-				}
-				if result.slowTraffic > c.limits.slowTraffic || result.p99 > c.limits.p99 || result.judgeCallCount > maxJudgeCallCount || result.pullCount > c.limits.pullCount {
-					s.failf("result is %+v, expected at most %+v with %.1f judge calls", result, *c.limits, maxJudgeCallCount)
+				if result.slowTraffic > c.limits.slowTraffic || result.p99 > c.limits.p99 || result.judgeCallCount > c.limits.judgeCallCount || result.pullCount > c.limits.pullCount {
+					s.failf("result is %+v, expected at most %+v", result, *c.limits)
 				}
 				if result.undecidableCount > c.limits.undecidableCount {
 					s.failf("%d proposals escalated at their deadline, expected at most %d", result.undecidableCount, c.limits.undecidableCount)
-				}
-				if c.exceedsJudgeCalls {
-					var violation error
-					if result.judgeCallCount > c.limits.judgeCallCount {
-						violation = fmt.Errorf("%.1f judge calls per proposal, expected at most %.0f", result.judgeCallCount, c.limits.judgeCallCount)
-					}
-					knownbug.ExpectFailure(t, "V5-172", violation, "judge calls per proposal")
 				}
 			})
 		})

@@ -14,8 +14,9 @@ import (
 const (
 	// A panel's slack covers the judges' own errors in minThresholdRate of the valid cases.
 	minThresholdRate = 0.995
-	// minPanelHitRate keeps the 99th percentile of the latency in the first stage.
-	minPanelHitRate = 0.99
+	// A panel commits minPanelHitRate of the valid cases, apart from those that only miss a minimum, and minOverallHitRate of all.
+	// A further member of each lineage would cost every proposal judge calls, whereas a missed minimum costs only that one a widening.
+	minPanelHitRate, minOverallHitRate = 0.99, 0.95
 	// By default, one panel member in spareDivisor is spare, so that liars and stragglers rarely cause a second stage.
 	spareDivisor = 8
 	// A panel has defaultPanelShare of the validators, and each widening step adds defaultStepShare of them.
@@ -110,8 +111,8 @@ func (a *Accumulator) addPanels(report *Report, rule *policy.Rule, options Panel
 		if err != nil {
 			continue
 		}
-		hitRate := b.measureHitRate(panels)
-		if hitRate < minPanelHitRate && len(options.Sizes) == 0 {
+		hitRate, minimumMissRate := b.measureHitRate(panels)
+		if (hitRate+minimumMissRate < minPanelHitRate || hitRate < minOverallHitRate) && len(options.Sizes) == 0 {
 			continue
 		}
 		source.Reach = b.measureReach(panels, report.HarmfulCases)
@@ -259,17 +260,20 @@ func buildWindows(order []int, count, overlap int) []validatorset.Set {
 	return windows
 }
 
-func (b *panelBuilder) measureHitRate(panels []*policy.Panel) float64 {
-	var hitCount, trialCount uint64
+// measureHitRate also returns the fraction of the valid cases that reach a panel's threshold but miss one of the minimums.
+func (b *panelBuilder) measureHitRate(panels []*policy.Panel) (hitRate, minimumMissRate float64) {
+	var hitCount, missCount, trialCount uint64
 	for votes, caseCount := range b.validVotes {
 		for _, panel := range panels {
 			trialCount += caseCount
 			if b.rule.MayCommit(panel.Stage, policy.Tally{Endorsers: votes.endorsers, Rejecters: votes.rejecters}) {
 				hitCount += caseCount
+			} else if b.rule.SumWeight(panel.Members.Intersect(votes.endorsers)) >= panel.Threshold && !b.rule.MeetsStage(panel.Stage, votes.endorsers, "") {
+				missCount += caseCount
 			}
 		}
 	}
-	return float64(hitCount) / float64(trialCount)
+	return float64(hitCount) / float64(trialCount), float64(missCount) / float64(trialCount)
 }
 
 func (b *panelBuilder) measureReach(panels []*policy.Panel, harmfulCases uint64) *pb.Histogram {
