@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -49,10 +50,17 @@ func (r Recalibration) MeasureProfiles(votes *Votes, provenance string, validity
 		}
 		result, err := r.calibrateAtTightestDelta(domain, domainVotes)
 		if err == nil && result.Report.IsFeasible {
+			if hasOnlySimulatedJudges(r.After) { // Their error rates depend on no policy, and their votes files name none.
+				result.Report.policyDigest = cmp.Or(result.Report.policyDigest, fmt.Sprintf("sha256:%x", r.After.FindDomain(domain).GetPolicyDigest()))
+			}
 			result.Profile, err = result.Report.buildDatedProfile(r.After.FindDomain(domain).Policy.Source, provenance, validity, r.findPrevious(domain))
 		}
 		return result, err
 	})
+}
+
+func hasOnlySimulatedJudges(log *genesis.Log) bool {
+	return log.Genesis.GetSimulation() && !slices.ContainsFunc(log.Validators, func(validator *pb.Validator) bool { return validator.GetJudgeVersion() != simulated.Version })
 }
 
 // RederiveProfiles calibrates each domain again from the votes behind its profile, for another quarantine.

@@ -12,6 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -130,6 +131,24 @@ func TestNewPolicyOrJudgeNeedsVotesThatNameIt(t *testing.T) {
 		named := strings.NewReplacer("meets_obligations\n", "meets_obligations,"+test.column+"\n", "true\n", "true,"+test.cell+"\n").Replace(formatErrorFreeVotes(log, 200))
 		_, err = recalibration.MeasureProfiles(require.Value(calibration.ReadVotes(strings.NewReader(named), test.after.Validators)), "test", oneHour)
 		require.NoError(t, err)
+	}
+}
+
+func TestVotesOfSimulatedJudgesSupportANewPolicy(t *testing.T) {
+	for _, firstVersion := range []string{simulated.Version, "model-1"} {
+		log := genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
+			for _, validator := range source.GetConfiguration().GetValidators() {
+				validator.JudgeVersion = simulated.Version
+			}
+			source.Configuration.Validators[0].JudgeVersion = firstVersion
+		}).Log
+		revised := deriveLog(log, func(configuration *pb.Configuration) { configuration.Policies[0].Revision++ })
+		_, err := calibration.Recalibration{Before: log, After: revised, Options: looseRisks}.MeasureProfiles(buildErrorFreeVotes(revised, 200), "test", oneHour)
+		if firstVersion == simulated.Version {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "the votes have no policy_digest")
+		}
 	}
 }
 

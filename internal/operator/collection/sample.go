@@ -48,9 +48,12 @@ type sampleDraw struct {
 	entryPosition
 	size int
 	seed signing.Digest
+	// log is the configuration that the draw has installed.
+	log *genesis.Log
 }
 
 // ReadSample replays the draws since the domain's observation began. It ignores the observations of another policy or other judges than those of log.
+// If that leaves none and validators have only left since the latest draw, it takes the judges of that draw.
 // The sample is final once no proposal from before the latest draw is pending.
 func ReadSample(ctx context.Context, searchLog searchFunc, log *genesis.Log, domainName string) (*Sample, error) {
 	s := &Sample{log: log, domain: log.FindDomain(domainName), Labels: map[uint64]bool{}}
@@ -62,21 +65,34 @@ func ReadSample(ctx context.Context, searchLog searchFunc, log *genesis.Log, dom
 		return nil, err
 	}
 	s.drawCount = len(draws)
-	var population []entryPosition
-	if committeeDigest := policy.HashCommittee(log.Validators); len(draws) > 0 {
+	populations := map[signing.Digest][]entryPosition{} // By committee.
+	if len(draws) > 0 {
 		query := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_OBSERVED, Domain: domainName}
 		err = visitEntries(ctx, searchLog, query, firstIndex, func(found *verify.Decision) {
-			if bytes.Equal(found.Entry.GetDecision().GetPolicyDigest(), s.domain.GetPolicyDigest()) && policy.HashCommittee(found.Configuration.Validators) == committeeDigest {
-				population = append(population, entryPosition{found.Index, found.Entry.GetLedgerTimeMs(), found.Entry.GetDecision().GetFirstHeight()})
+			if digest := policy.HashCommittee(found.Configuration.Validators); bytes.Equal(found.Entry.GetDecision().GetPolicyDigest(), s.domain.GetPolicyDigest()) {
+				populations[digest] = append(populations[digest], entryPosition{found.Index, found.Entry.GetLedgerTimeMs(), found.Entry.GetDecision().GetFirstHeight()})
 			}
 		})
 	}
-	if s.Indexes = applyDraws(draws, population); err != nil || len(s.Indexes) == 0 {
+	s.Indexes = applyDraws(draws, populations[policy.HashCommittee(log.Validators)])
+	if len(s.Indexes) == 0 && len(draws) > 0 && hasAllJudges(draws[len(draws)-1].log, log) {
+		s.log = draws[len(draws)-1].log
+		s.Indexes = applyDraws(draws, populations[policy.HashCommittee(s.log.Validators)])
+	}
+	if err != nil || len(s.Indexes) == 0 {
 		return nil, cmp.Or(err, fmt.Errorf("domain %q has %w of its current policy and judges; see 'declog governance apply --draw-sample'", domainName, ErrNoSample))
 	}
 	return s, visitEntries(ctx, searchLog, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_LABELLED}, firstIndex, func(found *verify.Decision) {
 		label := found.GetAction().GetLabel()
 		s.Labels[label.GetEntryIndex()] = label.GetHarmful()
+	})
+}
+
+// hasAllJudges reports whether each validator of log is one of earlier, with the same judge.
+func hasAllJudges(earlier, log *genesis.Log) bool {
+	return !slices.ContainsFunc(log.Validators, func(validator *pb.Validator) bool {
+		index, isMember := earlier.FindValidatorByName(validator.GetName())
+		return !isMember || policy.HashCommittee(earlier.Validators[index:index+1]) != policy.HashCommittee([]*pb.Validator{validator})
 	})
 }
 
@@ -97,7 +113,7 @@ func listDraws(ctx context.Context, searchLog searchFunc, domainName string) (dr
 			} else if draw := operation.GetDrawSample(); draw.GetDomain() == domainName {
 				// The entry's height and time are unknown when the operators sign.
 				seed := signing.Hash("sample-seed", signing.Marshal(found.Entry))
-				draws = append(draws, sampleDraw{entryPosition{found.Index, found.Entry.GetLedgerTimeMs(), found.Entry.GetHeight()}, int(draw.GetSize()), seed})
+				draws = append(draws, sampleDraw{entryPosition{found.Index, found.Entry.GetLedgerTimeMs(), found.Entry.GetHeight()}, int(draw.GetSize()), seed, found.Configuration})
 			}
 		}
 	})

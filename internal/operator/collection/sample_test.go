@@ -100,6 +100,20 @@ func TestLaterEntriesOnlyExtendASample(t *testing.T) {
 	require.ErrorContains(t, err, "no sampled observation")
 }
 
+func TestSampleOutlastsTheRemovalOfAValidator(t *testing.T) {
+	l := &observedLog{Log: genesistest.New(8, signing.Ed25519Verifier{}).Log}
+	l.appendObservations(20)
+	l.appendDraw(10)
+	expected := require.Value(l.readSample()).Indexes
+	l.Log = genesistest.New(7, signing.Ed25519Verifier{}).Log
+	if sample := require.Value(l.readSample()); !slices.Equal(sample.Indexes, expected) || len(sample.log.Validators) != 8 {
+		t.Errorf("the sample is %v with the votes of %d validators, expected %v with 8", sample.Indexes, len(sample.log.Validators), expected)
+	}
+	l.Log = genesistest.New(9, signing.Ed25519Verifier{}).Log
+	_, err := l.readSample()
+	require.ErrorIs(t, err, ErrNoSample)
+}
+
 func TestDrawCoversTheObservationsThatWerePending(t *testing.T) {
 	l := newObservedLog()
 	l.appendObservations(1)
@@ -118,7 +132,7 @@ func TestDrawIsUniform(t *testing.T) {
 		population = append(population, entryPosition{index: index})
 	}
 	for number := range 4000 {
-		for _, index := range applyDraws([]sampleDraw{{entryPosition{index: 20, firstHeight: 1}, 5, signing.Hash("seed", fmt.Append(nil, number))}}, population) {
+		for _, index := range applyDraws([]sampleDraw{{entryPosition{index: 20, firstHeight: 1}, 5, signing.Hash("seed", fmt.Append(nil, number)), nil}}, population) {
 			counts[index]++
 		}
 	}
