@@ -38,3 +38,8 @@ Judges can be called beyond the limit for one execution window. The first such p
 - The first version also took votes without an attestation. An existing test of the limit failed, and such a refusal could withdraw nothing anyway.
 - The second took votes on any attested evidence. It was landed without the simulator's tests of the limit, and one of them then counted 5 judge calls instead of 2 for copies of a committed proposal. Now an objection to one of the items must be able to withdraw the authorization.
 - An index of footprints by change would cost memory and time for each of 7.2 million commits per hour.
+
+## A hold that comes with another change
+
+The search was by change, but a hold withdraws every change of its resource. A proposal beyond the limit now also takes votes if it has such an item and a live footprint of any spelling of the resource has an older one (`TestUsedUpAttemptsOfAnotherChangeHideNoHold`).
+The search reads at most 16 MiB, so that no proposer can occupy the loop. Beyond that the proposal takes votes, which can only refuse it. The checker of fault runs now permits votes beside an authorization of the same resource.

@@ -27,3 +27,5 @@ A faulty ingress can outdate evidence from the next 3 s. The bug still shows if 
 ## Rejected designs and wrong guesses
 
 Keeping the write open until later ballots are ordered would need no trust in the ingress. But a ballot does not show whether it was signed after the result, and in an idle log the date would follow evidence that was collected right after the result.
+
+A second look found no cheaper way. The only honest clocks left are those in later ballots, and the date must be fixed before the holder learns of its result, or new evidence is refused. That needs a result in two steps, and ballots that name a height. It was not built.

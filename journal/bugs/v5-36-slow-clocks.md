@@ -31,7 +31,9 @@ From version 5:
 
 A resource that was changed while the clocks were ahead blocks its dependents for the size of the error, at most 73 hours with the default policies. Each claimed change adds two records to the journal of `openWrites`.
 
-At each pass and result, either the validators' clocks or the holder's must be right. An objection that version 4 has already lowered stays lowered.
+At each pass and result, either the validators' clocks or the holder's must be right.
+
+The true time of an objection that version 4 has lowered is lost, but it precedes the upgrade. So evidence from before the upgrade is `EVIDENCE_TOO_OLD` if the change or its resource has any objection of version 4 from that source (`TestObjectionThatVersion4LoweredStillStopsEarlierEvidence`). New evidence passes.
 
 ## Rejected designs and wrong guesses
 

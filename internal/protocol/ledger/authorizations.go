@@ -56,6 +56,11 @@ func (a *authorizations) addGroup(group *pb.AuthorizationGroup) int {
 	return len(a.Groups) - 1
 }
 
+// getFirstIndexOfBlock returns the size of the log before the block that is being executed.
+func (l *Ledger) getFirstIndexOfBlock() uint64 {
+	return l.frontier.End() - uint64(len(l.result.Entries))
+}
+
 // trackAuthorizations adds and withdraws authorizations for the block's entries, in log order.
 func (l *Ledger) trackAuthorizations() {
 	if l.getRules().TracksApprovedDomains && l.authorizations.FirstVersion3Height == 0 {
@@ -65,7 +70,7 @@ func (l *Ledger) trackAuthorizations() {
 		l.upgradeConflicts()
 	}
 	if l.getRules().ValidatesClaims && l.authorizations.FirstFootprintIndex == nil {
-		l.authorizations.FirstFootprintIndex = new(l.frontier.End() - uint64(len(l.result.Entries)))
+		l.authorizations.FirstFootprintIndex = new(l.getFirstIndexOfBlock())
 		l.authorizations.FirstVersion4Height = l.header.GetHeight()
 		l.startInheritance()
 	}

@@ -182,6 +182,9 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 		if refusal, isWithdrawn := f.findWithdrawal(l.findObjection, l.getRules()); isWithdrawn {
 			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_REFUSED, DeniedIndex: f.entryIndex, WithdrawalIndex: new(refusal.entryIndex)}
 		}
+		if l.getRules().KeepsLatestDates && l.mayPrecedeInheritedObjection(f) {
+			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD, DeniedIndex: f.entryIndex}
+		}
 		// A full history forgets objections before the end of its retention.
 		if forgottenMs := l.authorizations.GetForgottenWritesMs(); f.hasAttestationUpTo(forgottenMs) && forgottenMs > l.timeMs-l.getWriteRetentionMs() {
 			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD, DeniedIndex: f.entryIndex}

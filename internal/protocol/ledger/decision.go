@@ -134,7 +134,8 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged boo
 		return false
 	}
 	result = l.applyRestrictions(p, l.applyAttemptLimit(p, result))
-	l.appendDecision(p, l.markOmission(p, result))
+	logged := l.markOmission(p, result)
+	l.appendDecision(p, logged)
 	l.trackDecision(p)
 	l.recordDecidedKey(p)
 	if p.isObservation() {
@@ -146,7 +147,7 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged boo
 		l.observeRefusal(p)
 		l.recordCitedItems(p)
 	}
-	l.countDecision(p, result)
+	l.countDecision(p, logged)
 	l.removeProposal(p, p.isCanary && p.needsVotes() || result.Outcome != pb.Outcome_OUTCOME_COMMITTED && l.hasUsedDraw(p) ||
 		p.isAborted() && l.hasUsedInterruptedDraw(p) || l.hasUsedIncompleteDraw(p, result.Reason))
 	return true

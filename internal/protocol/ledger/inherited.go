@@ -48,10 +48,11 @@ func (l *Ledger) trackInheritedResult(result *pb.Claim, timeMs int64) {
 // A holder may just have passed again, so each open footprint counts as passed now.
 func (l *Ledger) upgradeConflicts() {
 	a, c, windowMs := &l.authorizations, &l.conflicts, l.log.Parameters.GetExecutionWindowMs()
-	a.FirstVersion5Index, a.FirstVersion5Height = new(l.frontier.End()-uint64(len(l.result.Entries))), l.header.GetHeight()
+	a.FirstVersion5Index, a.FirstVersion5Height = new(l.getFirstIndexOfBlock()), l.header.GetHeight()
 	if a.FirstFootprintIndex == nil || a.GetFirstFootprintIndex() == a.GetFirstVersion5Index() {
 		return
 	}
+	l.resolutions.addDigest(hashUpgradeSequence(l.log.Sequence), l.timeMs)
 	a.Inherited = cmp.Or(a.Inherited, &pb.InheritedAuthorizations{})
 	a.Inherited.AppliedAtMs = max(a.Inherited.AppliedAtMs, l.timeMs)
 	if len(l.history.correctionIndexes) > 0 {

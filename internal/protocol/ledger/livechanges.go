@@ -5,21 +5,27 @@ import (
 	"iter"
 	"slices"
 	"sort"
+	"strings"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// Only a refusal can withdraw an authorization, and any proposer can use up the attempts of its change. So while a change has an
+// Only a refusal can withdraw an authorization, and any proposer can use up the attempts of its change. So while a change or its resource has an
 // authorization that can pass the gate, a proposal with newer evidence takes votes beyond the limit. They can refuse it, but never commit it.
 
 // maxSearchStarts bounds the memory of conflictState.searchStarts.
 const maxSearchStarts = 1 << 14
 
+// A search by resource reads at most maxSearchBytes. A record counts as recordSearchBytes, and its decoding as footprintSearchBytes.
+const maxSearchBytes, recordSearchBytes, footprintSearchBytes = 16 << 20, 64, 4 << 10
+
 // limitAttempt applies the attempt limit to a new proposal that has reached it.
 func (l *Ledger) limitAttempt(p *proposal, attempt *pb.Attempt) {
 	hasDissent := l.cooldown.getCount(p.changeID) > 0 // Otherwise the limit ends with the pending proposals.
-	if l.getRules().RefusesBeyondAttemptLimit && hasDissent && l.mayWithdraw(conflictKey(p.changeID[:]), attempt.GetEvidenceSummary()) {
+	summary := attempt.GetEvidenceSummary()
+	if l.getRules().RefusesBeyondAttemptLimit && hasDissent && (l.mayWithdraw(conflictKey(p.changeID[:]), summary) || l.mayWithdrawOtherChange(p, summary)) {
 		p.isBeyondAttemptLimit = true
 	} else {
 		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT
@@ -47,9 +53,6 @@ func (l *Ledger) mayWithdraw(changeKey conflictKey, summary []byte) bool {
 			}
 		}
 	}
-	findRefusal := func(key conflictKey, firstIndex uint64) objection {
-		return objection{key: key, timeMs: timesMs[key], entryIndex: firstIndex}
-	}
 	c := &l.conflicts
 	if c.searchStarts == nil || len(c.searchStarts) >= maxSearchStarts {
 		c.searchStarts = map[conflictKey]uint64{}
@@ -65,12 +68,72 @@ func (l *Ledger) mayWithdraw(changeKey conflictKey, summary []byte) bool {
 		}
 		for f := range chunk.iterateFootprintsOf(changeKey) {
 			hasLiveFootprint = true
-			if _, isWithdrawn := f.findWithdrawal(findRefusal, l.getRules()); isWithdrawn {
+			if l.isWithdrawnAt(&f.footprint, timesMs) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// mayWithdrawOtherChange is mayWithdraw for the items that can object to every change of the resource, such as a hold.
+// It also reports true if the search reaches its limit: votes beyond the attempt limit cost judge calls, but commit nothing.
+func (l *Ledger) mayWithdrawOtherChange(p *proposal, summary []byte) bool {
+	resource, timesMs := p.signed.GetProposal().GetChange().GetResource(), map[conflictKey]int64{}
+	resourceKeys, _ := listResourceKeys(resource, l.getRules())
+	for item := range listItemSummaries(summary, maxKeyValue) {
+		if !item.isBound || !slices.ContainsFunc(p.domain.Policy.Source.GetObligations(), item.describesOnlyResource) {
+			continue
+		}
+		for _, resourceKey := range resourceKeys {
+			for _, key := range []conflictKey{getRefusalKey(resourceKey, anySource), getRefusalKey(resourceKey, item.sourceChecksum)} {
+				timesMs[key] = max(timesMs[key], item.issuedAtMs)
+			}
+		}
+	}
+	if len(timesMs) == 0 {
+		return false
+	}
+	// Every spelling of the resource contains this segment.
+	alias := bundle.ListSpellings(resource).Alias
+	segment, remainingBytes := []byte(alias[strings.LastIndexAny(alias, "/:")+1:]), maxSearchBytes
+	for _, chunk := range slices.Backward(l.conflicts.footprints) {
+		if l.getMonotonicTimeMs() > chunk.records.retainedUntilMs {
+			continue
+		}
+		if remainingBytes -= len(chunk.targets.data); remainingBytes < 0 {
+			return true
+		}
+		if !bytes.Contains(chunk.targets.data, segment) {
+			continue
+		}
+		for offset, state := range chunk.states.data {
+			if remainingBytes -= recordSearchBytes; footprintState(state) == stateClosed || !bytes.Contains(chunk.getResource(offset), segment) {
+				continue
+			}
+			f := chunk.getFootprint(offset)
+			if remainingBytes -= footprintSearchBytes; remainingBytes < 0 || l.isWithdrawnAt(&f.footprint, timesMs) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isWithdrawnAt reports whether new objections with the given keys and times would withdraw f.
+func (l *Ledger) isWithdrawnAt(f *footprint, timesMs map[conflictKey]int64) bool {
+	_, isWithdrawn := f.findWithdrawal(func(key conflictKey, firstIndex uint64) objection {
+		return objection{key: key, timeMs: timesMs[key], entryIndex: firstIndex}
+	}, l.getRules())
+	return isWithdrawn
+}
+
+func (c *footprintChunk) getResource(offset int) []byte {
+	_, r := c.openRecord(offset)
+	r.readSigned()   // The time.
+	r.readUnsigned() // The shape.
+	target := recordReader(c.targets.data[r.readUnsigned():])
+	return target.readDelimited()
 }
 
 // iterateFootprintsOf omits closed footprints.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -88,4 +89,30 @@ func TestProposalBeyondTheLimitIsUncalibratedOnceItsProfileExpires(t *testing.T)
 	h.executeBlock(0)
 	requireEqual(t, "NeedsVotes", h.requirePending(id).NeedsVotes(), true)
 	h.requireDecision(h.runFor(validityMs), escalated, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED)
+}
+
+func TestUsedUpAttemptsOfAnotherChangeHideNoHold(t *testing.T) {
+	const prefix = "arn:aws:rds:eu-west-1:1:db"
+	for _, test := range []struct {
+		committed, held string
+		isWithdrawn     bool
+	}{
+		{prefix + "/orders", prefix + ":orders", true},
+		{secretARN, secretARN + "-AbC123", true},
+		{secretARN + "-AbC123", secretARN, true},
+		{prefix + ":orders2", prefix + ":orders", false},
+	} {
+		h := startHarness(t, genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
+			source.GetConfiguration().GetPolicies()[1].Obligations[0] = &pb.Obligation{Name: "no_hold", ItemKind: "approval", Attestors: []string{"approval-service"}, Predicate: "value.ok"}
+		}))
+		olderHold, commit := h.attestItem(test.held), h.commitDependent(test.committed)
+		h.useUpAttempts(test.held)
+		h.decideWithEvidence(escalated, newItemRejection(1), test.held, olderHold)
+		if h.requireVotes(test.held, test.isWithdrawn); test.isWithdrawn {
+			h.decideWithEvidence(refused, newItemRejection(1), test.held, h.attestItem(test.held))
+			h.requireClaim(withdrawnByRefusal, proposerName, commit)
+		} else {
+			h.requireClaim(accepted, proposerName, commit)
+		}
+	}
 }

@@ -41,12 +41,36 @@ func getObjectionKey(key conflictKey, position int) conflictKey {
 // findObjection returns the newest objection under key among the refusals from firstIndex on.
 func (l *Ledger) findObjection(key conflictKey, firstIndex uint64) objection {
 	for position := range maxObjectionCount {
-		record := l.findWrite(getObjectionKey(key, position))
-		if found := (objection{key: key, timeMs: record.value, entryIndex: l.expandIndex(record.indexBits)}); found.timeMs == 0 || found.entryIndex >= firstIndex {
+		if found := l.decodeObjection(key, l.findWrite(getObjectionKey(key, position))); found.timeMs == 0 || found.entryIndex >= firstIndex {
 			return found
 		}
 	}
 	return objection{key: key}
+}
+
+func (l *Ledger) decodeObjection(key conflictKey, record keyRecord) objection {
+	return objection{key: key, timeMs: record.value, entryIndex: l.expandIndex(record.indexBits)}
+}
+
+// boundObjection returns o with an upper bound of its time. Under slow clocks, version 4 may have lowered that, but not from after the upgrade.
+func (l *Ledger) boundObjection(o objection) objection {
+	if o.timeMs != 0 && o.entryIndex < l.authorizations.GetFirstVersion5Index() {
+		o.timeMs = max(o.timeMs, l.authorizations.Inherited.GetAppliedAtMs())
+	} else if o.timeMs != 0 && l.getRules().KeepsLatestDates && l.authorizations.FirstVersion5Index == nil && o.entryIndex < l.getFirstIndexOfBlock() {
+		o.timeMs = max(o.timeMs, l.timeMs) // upgradeConflicts follows the decisions of its block.
+	}
+	return o
+}
+
+// mayPrecedeInheritedObjection reports whether an objection of version 4 would withdraw f at the upper bound of its time.
+func (l *Ledger) mayPrecedeInheritedObjection(f *footprint) bool {
+	if !f.hasAttestationUpTo(l.authorizations.Inherited.GetAppliedAtMs()) {
+		return false
+	}
+	_, isWithdrawn := f.findWithdrawal(func(key conflictKey, firstIndex uint64) objection {
+		return l.boundObjection(l.findObjection(key, firstIndex))
+	}, l.getRules())
+	return isWithdrawn
 }
 
 // addObjection replaces the objections under its key that are not newer.
@@ -56,7 +80,7 @@ func (l *Ledger) addObjection(o objection) {
 		return
 	}
 	position := 0
-	for position < maxObjectionCount-1 && l.conflicts.history.findRecord(getObjectionKey(o.key, position)).value > o.timeMs {
+	for position < maxObjectionCount-1 && l.boundObjection(l.decodeObjection(o.key, l.conflicts.history.findRecord(getObjectionKey(o.key, position)))).timeMs > o.timeMs {
 		position++
 	}
 	l.addWrite(getObjectionKey(o.key, position), o.timeMs, o.entryIndex)

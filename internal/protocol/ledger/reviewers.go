@@ -35,6 +35,12 @@ func hashAttestorLoss(domain string, sequence uint64) signing.Digest {
 	return signing.Hash("attestor-loss", []byte(domain), binary.BigEndian.AppendUint64(nil, sequence))
 }
 
+// hashUpgradeSequence returns the key in l.resolutions that marks the configuration in force at the upgrade to version 5.
+// The ledger does not know which attestors it or an earlier one has revoked.
+func hashUpgradeSequence(sequence uint64) signing.Digest {
+	return signing.Hash("upgrade-sequence", binary.BigEndian.AppendUint64(nil, sequence))
+}
+
 // recordAttestorLosses keeps the teams from approving the earlier escalations whose evidence a key that next revokes may have signed.
 func (l *Ledger) recordAttestorLosses(next *genesis.Log) {
 	for _, domain := range l.log.ListDomains() {
@@ -54,6 +60,10 @@ func (l *Ledger) checkTeamResolution(signed *pb.SignedAction) error {
 		for sequence := escalation.GetConfiguration().GetSequence() + 1; sequence <= l.log.Sequence; sequence++ {
 			if l.resolutions.getCount(hashAttestorLoss(escalation.GetDecision().GetDomain(), sequence)) > 0 {
 				return fmt.Errorf("%w %d: configuration %d has revoked the key of an attestor of its policy", ErrTeamCanOnlyDeny, resolution.GetEscalationIndex(), sequence)
+			}
+			if l.authorizations.FirstVersion5Index == nil || l.resolutions.getCount(hashUpgradeSequence(sequence)) > 0 {
+				return fmt.Errorf("%w %d: its configuration ended before the upgrade to release 0.5, and an attestor's key may have been revoked; "+
+					"the operators can approve it, or its client can submit it again", ErrTeamCanOnlyDeny, resolution.GetEscalationIndex())
 			}
 		}
 	}

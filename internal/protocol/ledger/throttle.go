@@ -89,7 +89,8 @@ func (l *Ledger) checkThrottle(source *pb.Proposal, matchDomain domainMatcher) e
 
 // countDecision is called at each decision, when the proposal is known to be authentic.
 func (l *Ledger) countDecision(p *proposal, result policy.Result) {
-	isUnjudged := !p.needsVotes() || result.Reason == pb.EscalationReason_ESCALATION_REASON_EVIDENCE_OMITTED
+	isUnjudged := !p.needsVotes() || result.Reason == pb.EscalationReason_ESCALATION_REASON_EVIDENCE_OMITTED ||
+		p.isBeyondAttemptLimit && result.Outcome == pb.Outcome_OUTCOME_ESCALATED
 	if l.getRules().ThrottlesRefusals {
 		isUnjudged = !p.isCounted()
 		if result.Outcome == pb.Outcome_OUTCOME_REFUSED || result.Reason == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT {

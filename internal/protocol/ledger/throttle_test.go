@@ -52,6 +52,20 @@ func TestEscalationsAtTheAttemptLimitThrottleOnlyDisputedChanges(t *testing.T) {
 	h.admitProposal("valid", "other")
 }
 
+func TestEscalationsThatTookVotesCountIfNoVoteCouldCommitThem(t *testing.T) {
+	h := newWindowHarness(t, signing.ProtocolVersion, 1)
+	requireCount := func(expected uint64) {
+		t.Helper()
+		requireEqual(t, "escalations toward the throttle", h.ledger.throttle.clients[proposerName].unjudgedCount, expected)
+	}
+	h.commitDependent("orders")
+	h.useUpAttempts("orders")
+	h.requireVotes("orders", true)
+	requireCount(1)
+	h.decideWithEvidence(refused, newItemRejection(1), "orders", h.attestItem("orders"))
+	requireCount(1)
+}
+
 func TestProbingClientIsThrottledInVersion3UntilItsCountsDecay(t *testing.T) {
 	require.SkipIfShort(t)
 	h := newHarness(t)

@@ -189,20 +189,3 @@ func TestResultOfASlowHolderThroughALyingIngressOutdatesEarlierEvidence(t *testi
 	}
 	knownbug.ExpectFailure(t, "V5-141", violation, "passes the gate")
 }
-
-func TestObjectionThatVersion4LoweredStillWithdraws(t *testing.T) {
-	const errorMs = 600_000
-	h := newWindowHarness(t, version4, 1)
-	h.shiftClocks(2 * errorMs)
-	approval, denial := h.attestItem("orders"), h.attestItem("orders")
-	h.shiftClocks(-errorMs)
-	h.decideWithEvidence(refused, newItemRejection(1), "orders", denial)
-	h.shiftClocks(errorMs)
-	h.blockVersion = signing.ProtocolVersion
-	h.queueClaims(2, h.signClaim(pb.ClaimKind_CLAIM_KIND_ACQUIRE, proposerName, h.commitWithEvidence("orders", approval)))
-	var violation error
-	if h.executeBlock(0).Entries[0].Entry.GetClaim().GetDenial() == accepted {
-		violation = errors.New("evidence from before the objection passes the gate")
-	}
-	knownbug.ExpectFailure(t, "V5-36", violation, "passes the gate")
-}

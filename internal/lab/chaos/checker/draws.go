@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -10,13 +11,14 @@ import (
 )
 
 // checkDraws checks that a change takes no votes once it has used up its attempts in the cooldown.
-// Only a proposal that could withdraw an authorization of the change may, and it must not commit.
+// Only a proposal that could withdraw an authorization of the resource may, and it must not commit.
 func (c *checker) checkDraws() {
 	parameters := c.configurations[0].source.GetParameters()
-	dissentTimesMs, authorizationIndexes, appliedHeights := map[history.Digest][]int64{}, map[history.Digest][]uint64{}, map[uint64]uint64{}
+	dissentTimesMs, authorizationIndexes, appliedHeights := map[history.Digest][]int64{}, map[string][]uint64{}, map[uint64]uint64{}
 	for index, entry := range c.log {
 		if entry.outcome == pb.Outcome_OUTCOME_COMMITTED || entry.outcome == pb.Outcome_OUTCOME_RESOLVED_APPROVED {
-			authorizationIndexes[entry.changeID] = append(authorizationIndexes[entry.changeID], uint64(index))
+			resource := getResource(entry.decodeEntry())
+			authorizationIndexes[resource] = append(authorizationIndexes[resource], uint64(index))
 		}
 		for _, claimedIndex := range entry.claim.GetEntryIndexes() {
 			if entry.outcome == pb.Outcome_OUTCOME_APPLIED && appliedHeights[claimedIndex] == 0 {
@@ -29,7 +31,7 @@ func (c *checker) checkDraws() {
 		timesMs := dissentTimesMs[entry.changeID]
 		expiredCount, _ := slices.BinarySearch(timesMs, entry.ledgerTimeMs-parameters.GetCooldownMs()+1)
 		isPermitted := len(timesMs)-expiredCount < int(parameters.GetMaxAttemptsPerChange()) ||
-			entry.outcome != pb.Outcome_OUTCOME_COMMITTED && slices.ContainsFunc(authorizationIndexes[entry.changeID], func(authorizationIndex uint64) bool {
+			entry.outcome != pb.Outcome_OUTCOME_COMMITTED && slices.ContainsFunc(authorizationIndexes[getResource(entry.decodeEntry())], func(authorizationIndex uint64) bool {
 				return c.mayWithdraw(entry.decodeEntry().GetDecision(), &c.log[authorizationIndex], appliedHeights[authorizationIndex])
 			})
 		c.assertTrue(NoSecondDraw, isPermitted, "entry %d has votes on a change that drew %d dissents in the cooldown", index, len(timesMs)-expiredCount)
@@ -37,6 +39,11 @@ func (c *checker) checkDraws() {
 			dissentTimesMs[entry.changeID] = append(timesMs, entry.ledgerTimeMs)
 		}
 	}
+}
+
+// getResource returns the resource of the change that entry decides or resolves.
+func getResource(entry *pb.Entry) string {
+	return cmp.Or(entry.GetDecision().GetSignedProposal().GetProposal(), entry.GetGovernance().GetAction().GetResolution().GetProposal()).GetChange().GetResource()
 }
 
 // mayWithdraw reports whether authorization existed and was not applied at the admission of decision, and has older evidence.
