@@ -49,15 +49,23 @@ func (m *resourceMapper) listGrantedNames(hidesSensitiveValues bool) (names []st
 }
 
 // listGrantNames returns, with governance.GrantPrefix, the names under which a restriction can refer to a statement's resource.
-// Those are its ARN with a wildcard for each policy variable, and its name in each kind of servicesByKind that it can select.
-func listGrantNames(pattern string) []string {
-	const serviceField, resourceField = 2, 5
+// A policy variable counts as a wildcard.
+func listGrantNames(pattern string) (names []string) {
 	arn := findGrantResource(policyVariable().ReplaceAllString(pattern, "*"))
-	names, fields := []string{governance.GrantPrefix + arn}, strings.SplitN(arn, ":", resourceField+1)
-	if !strings.HasPrefix(arn, "arn:") { // A leading wildcard already matches every name.
-		return names
+	for _, name := range append(listKindNames(arn), arn) {
+		names = append(names, governance.GrantPrefix+name)
 	}
-	fields = append(fields, slices.Repeat([]string{"*"}, resourceField)...)
+	slices.Sort(names)
+	return names
+}
+
+// listKindNames returns the name of an ARN, which can have wildcards, in each kind of servicesByKind that it can select.
+func listKindNames(arn string) (names []string) {
+	const serviceField, resourceField = 2, 5
+	if !strings.HasPrefix(arn, "arn:") {
+		return nil
+	}
+	fields := append(strings.SplitN(arn, ":", resourceField+1), slices.Repeat([]string{"*"}, resourceField)...)
 	canBeginWith := func(text, prefix string) bool {
 		offset := strings.IndexAny(text, bundle.Wildcards)
 		return strings.HasPrefix(text, prefix) || offset >= 0 && strings.HasPrefix(prefix, text[:offset])
@@ -66,13 +74,12 @@ func listGrantNames(pattern string) []string {
 		switch resource := fields[resourceField]; {
 		case !canBeginWith(fields[serviceField]+":", service+":"):
 		case service == "s3":
-			names = append(names, governance.GrantPrefix+kind+"/"+resource)
+			names = append(names, kind+"/"+resource)
 		case strings.HasPrefix(resource, kind+"/"): // The name of a principal omits its path.
-			names = append(names, governance.GrantPrefix+kind+"/"+path.Base(resource))
+			names = append(names, kind+"/"+path.Base(resource))
 		case canBeginWith(resource, kind+"/"):
-			names = append(names, governance.GrantPrefix+kind+"/*")
+			names = append(names, kind+"/*")
 		}
 	}
-	slices.Sort(names)
 	return names
 }

@@ -59,3 +59,14 @@ func TestGrantOfALargePolicyAffectsOnlyItsOwnResource(t *testing.T) {
 		t.Errorf("a grant affects %s", getDescription(changes[7], "affects"))
 	}
 }
+
+// V5-262.
+func TestRestrictionOfANameCoversAnAttributeWithItsARN(t *testing.T) {
+	replication := formatCreation("aws_s3_bucket_replication_configuration", `"bucket":"a","rule":[{"destination":[{"bucket":"arn:aws:s3:::invoices"}]}]`, "")
+	function := formatCreation("aws_lambda_function", `"role":"arn:aws:iam::1:role/team/deploy"`, "")
+	for pattern, covered := range map[string]string{"bucket/invoices*": replication, "bucket/invoices": replication, "role/deploy": function, "bucket/orders*": "", "user/deploy": ""} {
+		for _, text := range []string{replication, function} {
+			checkRestricted(t, parsePlan(text), pattern, "", text == covered)
+		}
+	}
+}

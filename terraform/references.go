@@ -134,7 +134,8 @@ func (r *resourceReferences) findRestrictedReference(record *pb.RestrictionRecor
 	if len(r.actions) == 0 { // A deferred resource is checked on its final values.
 		return ""
 	}
-	if (governance.State{Restrictions: []*pb.RestrictionRecord{record}}).FindRestrictionFunc(r.names, hasAction) != nil {
+	restriction := governance.State{Restrictions: []*pb.RestrictionRecord{record}}
+	if restriction.FindRestrictionFunc(r.names, hasAction) != nil {
 		return "covers it"
 	}
 	if r.hasPriorObject && governance.SelectsSomeAddresses(pattern) && (len(actions) == 0 || slices.ContainsFunc(actions, hasAction) || hasAction(ActionUnmapped)) {
@@ -157,7 +158,7 @@ func (r *resourceReferences) findRestrictedReference(record *pb.RestrictionRecor
 		if comparesOnlyNames && !r.resource.isNameSource(r.attributesByValue[value]) { // The deletion of a store does not delete its key.
 			continue
 		}
-		if value != "" && genesis.MatchResource(pattern, value) ||
+		if value != "" && genesis.MatchResource(pattern, value) || restriction.FindRestrictionFunc(listKindNames(value), func(string) bool { return true }) != nil ||
 			r.mayBelongTo(service) && (containsIdentifier(segments, value) || isQualifiedName(pattern, identifier, value)) {
 			return "its attribute " + r.attributesByValue[value] + " can name"
 		}

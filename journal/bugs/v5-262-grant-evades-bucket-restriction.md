@@ -7,6 +7,7 @@
 **Cause.** A bucket that a plan changes has both names, but a granted one had only its ARN.
 
 **Fix.** A granted ARN also affects its name as a bucket, role, user, group or security group. A wildcard in its service or kind selects each of those that it can match.
+The same model then showed that an ARN in any other attribute, such as the destination of a replication, evaded that restriction too. The gate now compares each ARN under these names (`TestRestrictionOfANameCoversAnAttributeWithItsARN`).
 
 **Test.** `TestRestrictionCoversAGrantUnderEachNameInEachTypeOfPolicy`.
 

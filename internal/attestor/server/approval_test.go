@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/attestor/source"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -77,5 +79,27 @@ func TestEmptyListIsRefused(t *testing.T) {
 	} {
 		_, _, err := openServer(t, table+key+" = []")
 		require.ErrorContains(t, err, key+" is an empty list")
+	}
+}
+
+// V5-273.
+func TestNobodyApprovesAGrantToThemselves(t *testing.T) {
+	s := startServer(t, identityCommand+formatCommand("approval", "cat approval.json")+standingApproval)
+	buildGrantTo := func(principal string) *pb.Change { return buildGrant(grant.GetResource(), principal, 1) }
+	s.writeFile("approval.json", "[]")
+	for principal, isApproved := range map[string]bool{"arn:aws:iam::111122223333:user/ann": false, "oidc:ann": false, "user/anna": true} {
+		if items := require.Value(s.collectEvidence(buildGrantTo(principal), "eve")).ListItems(); (items[0].Kind == "approval") != isApproved {
+			t.Errorf("the standing approval of user/ann covers a grant to %s: %t", principal, !isApproved)
+		}
+	}
+	s.writeFile("approval.json", fmt.Sprintf(`{"decision":"approved","approved_at":%q,"approver":"arn:aws:iam::111122223333:user/carl"}`, formatTime(-time.Hour)))
+	_, err := s.collectEvidence(buildGrantTo("user/carl"), "eve")
+	require.ErrorContains(t, err, "to which the change grants access")
+	require.Value(s.collectEvidence(buildGrantTo("user/carla"), "eve"))
+
+	const content = `{"object":{"subjects":[{"kind":"ServiceAccount","name":"bob"},{"kind":"User","name":"oidc:ann"}]}}`
+	binding := source.Query{Change: require.Value(justification.ParseChange(&pb.Change{Action: "kubernetes.create", Resource: "a", Content: content}))}
+	if !binding.IsGrantee("user/ann") || binding.IsGrantee("user/bob") {
+		t.Error("the grantees of a binding are not exactly its users and groups")
 	}
 }

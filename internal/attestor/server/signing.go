@@ -63,6 +63,8 @@ func (s *service) checkApprovals(obligations []*pb.Obligation, query source.Quer
 			if mayApprove(record) && query.IsRequester(name.String()) {
 				return fmt.Errorf("%w: the approver's name %.200q matches the client %q or the caller %q; replace that approval by another owner's",
 					source.ErrInvalidChange, name.String(), query.Client, query.Caller)
+			} else if mayApprove(record) && query.IsGrantee(name.String()) {
+				return fmt.Errorf("%w: the approver's name %.200q matches a party to which the change grants access; replace that approval by another owner's", source.ErrInvalidChange, name.String())
 			}
 		}
 	}

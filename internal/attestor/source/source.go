@@ -16,6 +16,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tidwall/gjson"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -35,6 +36,18 @@ type Query struct {
 // IsRequester reports whether name may be that of the query's client or caller.
 func (q Query) IsRequester(name string) bool {
 	return mayBeSameParty(name, q.Client) || mayBeSameParty(name, q.Caller)
+}
+
+// IsGrantee reports whether name may be that of the principal of a grant, or of a user or group that a Kubernetes binding names.
+func (q Query) IsGrantee(name string) bool {
+	var grantees []gjson.Result
+	switch content := gjson.Parse(q.Change.GetContent()); q.Change.GetAction() {
+	case "access.grant":
+		grantees = content.Get("principal").Array()
+	case "kubernetes.create", "kubernetes.update":
+		grantees = content.Get(`object.subjects.#(kind!="ServiceAccount")#.name`).Array()
+	}
+	return slices.ContainsFunc(grantees, func(grantee gjson.Result) bool { return mayBeSameParty(name, grantee.Str) })
 }
 
 // mayBeSameParty reports whether one name, with or without its first segment, equals the last segments of the other.

@@ -72,6 +72,8 @@ func (s *standingSource) findExclusion(query Query) string {
 		return "expires_at has passed, or precedes the end of the grant"
 	case s.isApprover(query.Client) || s.isApprover(query.Caller):
 		return "the requester is the approver"
+	case query.IsGrantee(s.Approver) || slices.ContainsFunc(s.ApproverIdentities, query.IsGrantee):
+		return "the change grants access to the approver"
 	case traversalPattern.MatchString(resource):
 		return "the resource has a dot segment or a control character"
 	case strings.TrimRight(resource, "/") == justification.StandingDependency:
