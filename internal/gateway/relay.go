@@ -29,22 +29,28 @@ type pathTranslator struct {
 	baseURL *url.URL
 	// gatewayPath is /http/NAME.
 	gatewayPath string
-	tokens      []string
+	// tokens matches the longest token at each position, because one can contain another. It is nil if nothing is masked.
+	tokens *regexp.Regexp
 }
 
 // newPathTranslator takes text of 8 characters with a digit, or of 20 without one, as a token.
 func newPathTranslator(baseURL *url.URL, gatewayPath string) *pathTranslator {
 	tokens := slices.DeleteFunc(tokenPattern.FindAllString(baseURL.Path, -1), func(text string) bool { return len(text) < 20 && !strings.ContainsAny(text, "0123456789") })
-	return &pathTranslator{baseURL: baseURL, gatewayPath: gatewayPath, tokens: tokens}
+	t := &pathTranslator{baseURL: baseURL, gatewayPath: gatewayPath}
+	if len(tokens) > 0 {
+		t.tokens = regexp.MustCompile(strings.Join(tokens, "|")) // A token has no special character.
+		t.tokens.Longest()
+	}
+	return t
 }
 
 // configurePathTranslator takes the setting secret_path. Masking an identifier would alter results, and relaying a credential would leak it.
 func configurePathTranslator(baseURL *url.URL, gatewayPath string, isSecret *bool) (*pathTranslator, error) {
 	t := newPathTranslator(baseURL, gatewayPath)
 	switch {
-	case isSecret == nil && len(t.tokens) > 0:
+	case isSecret == nil && t.tokens != nil:
 		return nil, errors.New("the path of url may have a credential; set secret_path to true to mask it in all responses, or to false if callers may see it")
-	case isSecret != nil && *isSecret && len(t.tokens) == 0:
+	case isSecret != nil && *isSecret && t.tokens == nil:
 		return nil, errors.New("secret_path is true, but the path of url has no token of 8 characters with a digit, or of 20 without one")
 	case isSecret != nil && !*isSecret:
 		t.tokens = nil
@@ -74,10 +80,10 @@ func (t *pathTranslator) translateLinkPart(part string) string {
 }
 
 func (t *pathTranslator) maskTokens(text string) string {
-	for _, token := range t.tokens {
-		text = strings.ReplaceAll(text, token, "REDACTED")
+	if t.tokens == nil {
+		return text
 	}
-	return text
+	return t.tokens.ReplaceAllLiteralString(text, "REDACTED")
 }
 
 func (t *pathTranslator) maskAnswer(a *answer) *answer {
@@ -87,7 +93,7 @@ func (t *pathTranslator) maskAnswer(a *answer) *answer {
 }
 
 func (t *pathTranslator) maskTools(tools []*mcp.Tool) (masked []*mcp.Tool, _ error) {
-	if len(t.tokens) == 0 {
+	if t.tokens == nil {
 		return tools, nil
 	}
 	encoded, err := json.Marshal(tools)
@@ -104,7 +110,7 @@ func (t *pathTranslator) maskToolResponse(response toolResponse) {
 		if !json.Valid(failure.Data) { // A token was a number.
 			failure.Data = nil
 		}
-	} else if len(t.tokens) > 0 {
+	} else if t.tokens != nil {
 		*response.result = *t.maskResult(response.result)
 	}
 }
@@ -141,21 +147,26 @@ func (t *pathTranslator) copyHeaders(destination, upstream http.Header) {
 
 // copyBody holds back the end of each part, in which a token can begin.
 func (t *pathTranslator) copyBody(destination io.Writer, body io.Reader) error {
-	if len(t.tokens) == 0 {
+	if t.tokens == nil {
 		_, err := io.Copy(destination, body)
 		return err
 	}
 	var pending string
 	for part := make([]byte, 32<<10); ; {
 		byteCount, readErr := body.Read(part)
-		pending = t.maskTokens(pending + string(part[:byteCount]))
+		pending += string(part[:byteCount])
 		end := max(len(pending)-len(t.baseURL.Path), 0)
 		if errors.Is(readErr, io.EOF) {
 			end = len(pending)
 		} else if readErr != nil {
 			return readErr
 		}
-		if _, err := io.WriteString(destination, pending[:end]); err != nil || readErr != nil {
+		for _, match := range t.tokens.FindAllStringIndex(pending, -1) {
+			if match[0] < end {
+				end = max(end, match[1])
+			}
+		}
+		if _, err := io.WriteString(destination, t.maskTokens(pending[:end])); err != nil || readErr != nil {
 			return err
 		}
 		pending = pending[end:]

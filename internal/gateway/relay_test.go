@@ -112,3 +112,12 @@ func TestPathWithATokenMustBeDeclared(t *testing.T) {
 	require.NoError(t, require.Value(configurePathTranslator(baseURL, "/http/a", new(true))).copyBody(&masked, iotest.OneByteReader(strings.NewReader(body))))
 	requireEqual(t, masked.String(), strings.Repeat("text REDACTED", 3))
 }
+
+func TestTokenThatContainsAnotherIsMasked(t *testing.T) {
+	const path, expected = "/accounts/48151623/hooks/48151623-SECRET", "/accounts/REDACTED/hooks/REDACTED"
+	paths := newPathTranslator(require.Value(parseServerURL("https://a.example"+path)), "/http/a")
+	requireEqual(t, paths.maskTokens(path), expected)
+	var masked strings.Builder
+	require.NoError(t, paths.copyBody(&masked, iotest.OneByteReader(strings.NewReader(strings.Repeat(path, 3)))))
+	requireEqual(t, masked.String(), strings.Repeat(expected, 3))
+}

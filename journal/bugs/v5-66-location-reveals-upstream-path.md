@@ -25,3 +25,6 @@ The whole result is now masked as JSON. If that makes it invalid, as when a toke
 **The last part.** Only the operator knows whether the path is a credential, and either default is wrong for someone. So a URL with a token now needs `secret_path`, or the gateway does not start.
 With `true`, successful bodies, MCP results and the list of tools are masked too. A body is masked as a stream, so the limit of 16 MiB is gone. With `false`, nothing is masked, which ends the first cost above.
 The tests are `TestSuccessfulBodyOmitsOnlyASecretPath` and `TestPathWithATokenMustBeDeclared`. The cost is one setting at the upgrade.
+
+**Overlapping tokens,** found by a model that tested the clients. Tokens were replaced one after another, so `48151623` destroyed the match of `48151623-SECRET`, whose end was relayed.
+The longest token at each position is now replaced in one pass (`TestTokenThatContainsAnotherIsMasked`).
