@@ -17,6 +17,8 @@ import (
 
 const (
 	maxParallelReceipts = 32
+	// maxEscalationPages of 2,048 groups cover a validator's index of 65,536 escalations.
+	maxEscalationPages = 32
 	// maxParallelResolutions bounds the receipts that each validator verifies for one block.
 	maxParallelResolutions = 16
 )
@@ -24,13 +26,10 @@ const (
 // ListEscalations returns the open escalations in groups. It needs the reader role and a quorum of validators, and reads no entry.
 // It lists an escalation if more validators than may lie list it, and omits one from FirstIndex on only if as many omit it.
 func (c *Client) ListEscalations(ctx context.Context) (*pb.ListEscalationsResponse, error) {
-	request := func(ctx context.Context, target *endpoint) (*pb.ListEscalationsResponse, error) {
-		return target.getService().ListEscalations(ctx, &pb.ListEscalationsRequest{})
-	}
 	answers := &answerSet[*pb.ListEscalationsResponse]{}
 	var merged *pb.ListEscalationsResponse
 	for _, getCount := range []func() int{c.pool.getAgreementCount, c.pool.getMajorityQuorum} {
-		if err := collectAnswers(ctx, c.pool, answers, getCount, searchHedgeDelay, request); err != nil {
+		if err := collectAnswers(ctx, c.pool, answers, getCount, searchHedgeDelay, fetchEscalationPages); err != nil {
 			return nil, err
 		}
 		if merged = mergeEscalations(answers.listValues(), min(c.pool.getAgreementCount(), len(answers.byKey))); merged.GetFirstIndex() == 0 {
@@ -38,6 +37,21 @@ func (c *Client) ListEscalations(ctx context.Context) (*pb.ListEscalationsRespon
 		}
 	}
 	return merged, nil
+}
+
+// fetchEscalationPages joins the pages of one validator's list.
+func fetchEscalationPages(ctx context.Context, target *endpoint) (*pb.ListEscalationsResponse, error) {
+	joined := &pb.ListEscalationsResponse{}
+	for range maxEscalationPages {
+		page, err := target.getService().ListEscalations(ctx, &pb.ListEscalationsRequest{EndIndex: joined.GetFirstIndex()})
+		if err != nil {
+			return nil, err
+		}
+		if joined.Groups, joined.FirstIndex = append(joined.Groups, page.GetGroups()...), page.GetFirstIndex(); !page.GetHasEarlierPage() {
+			break
+		}
+	}
+	return joined, nil
 }
 
 // mergeEscalations raises FirstIndex above each escalation that fewer than quorum answers list, and fewer than quorum omit.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -48,5 +49,23 @@ func TestUnconfirmedOmissionIsReported(t *testing.T) {
 	c, _ := startCluster(t, newMockLog("a", "b"), omitAll, omitAll, reportGap, answerHonestly, answerHonestly)
 	if listed := require.Value(c.ListEscalations(newContext(t, testTimeout))); listed.GetFirstIndex() != 2 {
 		t.Errorf("the list is %v, expected first_index 2", listed)
+	}
+}
+
+func TestListJoinsThePagesOfEachValidator(t *testing.T) {
+	t.Parallel()
+	shared := newMockLog("a", "b", "c")
+	newPager := func() behavior {
+		var pageCount atomic.Uint64
+		return alterResponse(func(r *pb.ListEscalationsResponse) {
+			index := 2 - (pageCount.Add(1)-1)%3
+			r.Groups, r.FirstIndex, r.HasEarlierPage = search.GroupEscalations(shared.listEscalations()[index:index+1]), index, index > 0
+		})
+	}
+	endless := alterResponse(func(r *pb.ListEscalationsResponse) { r.Groups, r.FirstIndex, r.HasEarlierPage = nil, 3, true })
+	c, _ := startCluster(t, shared, endless, newPager(), newPager(), newPager(), newPager())
+	listed := require.Value(c.ListEscalations(newContext(t, testTimeout)))
+	if listed.GetFirstIndex() != 0 || !slices.Equal(search.UngroupEscalations(listed.GetGroups()), shared.listEscalations()) {
+		t.Errorf("the list is %v, expected the 3 escalations", listed)
 	}
 }

@@ -100,6 +100,9 @@ func printReferences(app *console.Application, references audit.References) {
 	if references.Withdrawal != "" {
 		app.PrintText("\n%s", references.Withdrawal)
 	}
+	if references.Unusability != "" {
+		app.PrintText("\n%s", references.Unusability)
+	}
 	for _, warning := range references.Warnings {
 		app.PrintText("\n%s", console.EscapeText(warning))
 	}

@@ -35,6 +35,9 @@ any program on this machine can read the log and its evidence as the configured 
 			if options.ConfigPath, err = filepath.Abs(flags.ConfigPath); err != nil {
 				return err
 			}
+			if err := ui.CheckReaderRole(command.Context(), cluster); err != nil {
+				return err
+			}
 			server, err := ui.Listen(cluster, options)
 			if err != nil {
 				return err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -35,9 +36,11 @@ type References struct {
 	Resolution *Summary `json:"resolution,omitempty"`
 	Label      *Summary `json:"label,omitempty"`
 	IsHarmful  bool     `json:"harmful"`
-	// Withdrawal says which entry has withdrawn the commit or the approval.
+	// Withdrawal says which entry has withdrawn the commit or the approval before its final result.
 	Withdrawal string    `json:"withdrawal,omitempty"`
 	Denials    []Summary `json:"denials,omitempty"`
+	// Unusability says that the commit or the approval has expired, or that its single-use evidence is used.
+	Unusability string `json:"unusability,omitempty"`
 	// Restriction is the entry of a restriction in force that covers the change of a commit, an approval or an escalation.
 	Restriction *Summary `json:"restriction,omitempty"`
 	// Warnings tell which parts could not be fetched.
@@ -71,7 +74,16 @@ func FetchReferences(ctx context.Context, cluster *client.Client, decision *veri
 		references.Resolution = new(SummarizeDecision(authorization))
 	}
 	isAuthorized := err == nil && (authorization.Outcome == pb.Outcome_OUTCOME_COMMITTED || authorization.Outcome == pb.Outcome_OUTCOME_RESOLVED_APPROVED)
+	var finalResult *verify.Decision
+	var unusabilityErr error
 	if isAuthorized {
+		searches.Go(func() error {
+			execution, err := cluster.ListExecution(ctx, authorization)
+			if finalResult = findFinalResult(execution); err == nil && finalResult == nil {
+				references.Unusability, unusabilityErr = describeUnusability(ctx, cluster, authorization)
+			}
+			return err
+		})
 		searches.Go(func() (err error) {
 			withdrawal, err = fetchFirstWithdrawal(ctx, cluster, authorization)
 			return err
@@ -100,7 +112,8 @@ func FetchReferences(ctx context.Context, cluster *client.Client, decision *veri
 	if isAuthorized && withdrawal == nil && references.IsHarmful {
 		withdrawal = &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_LABELLED, DeniedIndex: authorization.Index, WithdrawalIndex: &label.Index}
 	}
-	if withdrawal != nil {
+	references.AddWarning("It is unknown whether its single-use evidence is used", unusabilityErr)
+	if withdrawal != nil && (finalResult == nil || withdrawal.WithdrawalIndex != nil && withdrawal.GetWithdrawalIndex() < finalResult.Index) {
 		references.Withdrawal = describeWithdrawal(withdrawal)
 	}
 	return references
@@ -183,14 +196,14 @@ func fetchWithdrawal(ctx context.Context, cluster *client.Client, authorization 
 	return findDenial(isVersion3), err
 }
 
-// fetchSingleWithdrawal returns the denial that an operator's withdrawal or a refusal before the execute-by time causes, or nil.
+// fetchSingleWithdrawal returns the denial that an operator's withdrawal, or a refusal before the execute-by time causes, or nil.
 func fetchSingleWithdrawal(ctx context.Context, cluster *client.Client, authorization *verify.Decision) (*pb.ClaimRecord, error) {
 	endTimeMs := authorization.GetExecuteBy().UnixMilli() + 1
 	getRefusal := sync.OnceValues(func() (*pb.ClaimRecord, error) {
 		return fetchWithdrawalByRefusal(ctx, cluster, authorization, endTimeMs)
 	})
 	go getRefusal() //nolint:errcheck // The call below returns the result.
-	for found, err := range cluster.Search(ctx, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_WITHDRAWN, EndTimeMs: endTimeMs}, authorization.Index) {
+	for found, err := range cluster.Search(ctx, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_WITHDRAWN, EndTimeMs: authorization.Entry.GetLedgerTimeMs() + governance.ResolutionWindowMs}, authorization.Index) {
 		if err != nil {
 			return nil, err
 		} else if found.GetAction().GetWithdrawal().GetEntryIndex() == authorization.Index {

@@ -74,6 +74,9 @@ func (f SearchFilter) BuildQuery() (query *pb.SearchQuery, err error) {
 	if query.EndTimeMs, err = parseTime("until", f.Until); err != nil {
 		return nil, err
 	}
+	if query.GetEndTimeMs() != 0 && query.GetEndTimeMs() <= query.GetFirstTimeMs() {
+		return nil, fmt.Errorf("no entry can match: the time range is empty, because --until %s is not after --since %s, and a date stands for its midnight", f.Until, f.Since)
+	}
 	if err := search.ValidateQuery(query); err != nil {
 		return nil, fmt.Errorf("no entry can match: %w", err)
 	}

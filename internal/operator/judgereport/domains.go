@@ -1,6 +1,7 @@
 package judgereport
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -11,6 +12,7 @@ import (
 
 // Domain holds the outcomes of one domain in the report's period.
 type Domain struct {
+	// Name is empty for the changes that matched no domain.
 	Name           string `json:"name"`
 	CommittedCount int    `json:"committed_count"`
 	RefusedCount   int    `json:"refused_count"`
@@ -54,11 +56,19 @@ func (in *inputs) summarizeDomains(predictor predictor) []*Domain {
 		name := source.Policy.Source.GetDomain()
 		domains = append(domains, &Domain{Name: name, Labels: in.summarizeLabels(name)})
 	}
+	var unmatched *Domain
 	for _, decision := range in.window {
+		if record := decision.Entry.GetDecision(); record != nil && record.GetDomain() == "" && in.Domain == "" && decision.Outcome != pb.Outcome_OUTCOME_CANARY {
+			unmatched = cmp.Or(unmatched, &Domain{})
+			unmatched.addDecision(decision, predictor)
+		}
 		position := slices.IndexFunc(domains, func(domain *Domain) bool { return domain.Name == decision.Entry.GetDecision().GetDomain() })
 		if position >= 0 && in.isSelected(decision) {
 			domains[position].addDecision(decision, predictor)
 		}
+	}
+	if unmatched != nil {
+		domains = append(domains, unmatched)
 	}
 	return domains
 }

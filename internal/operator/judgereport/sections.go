@@ -1,6 +1,7 @@
 package judgereport
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -84,7 +85,7 @@ func (r *Report) ListSections() (sections []*Section) {
 	}
 	outcomes := &Section{Title: "Outcomes", IsVerified: true, Headings: []string{"Domain", "Committed", "Refused", "Observed", "Escalated"}}
 	for _, domain := range r.Verified.Domains {
-		outcomes.addRow(domain.Name, domain.CommittedCount, domain.RefusedCount, domain.ObservedCount, domain.Escalations)
+		outcomes.addRow(cmp.Or(domain.Name, "(no domain)"), domain.CommittedCount, domain.RefusedCount, domain.ObservedCount, domain.Escalations)
 	}
 	disagreement := &Section{
 		Title: "Disagreement", IsVerified: true,

@@ -2,11 +2,13 @@
 package notify
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/client"
@@ -124,29 +126,37 @@ func (n *Notifier) announceOpenEscalations(ctx context.Context) error {
 	if n.position.NextIndex >= n.position.StartIndex {
 		return nil
 	}
+	if err := n.visitOpenEscalations(ctx, n.position.NextIndex, n.position.StartIndex, n.handleEntry); err != nil {
+		return err
+	}
+	n.position.NextIndex = n.position.StartIndex
+	return n.saveCursor()
+}
+
+// visitOpenEscalations calls visit for those from firstIndex to before endIndex.
+func (n *Notifier) visitOpenEscalations(ctx context.Context, firstIndex, endIndex uint64, visit func(context.Context, *verify.Decision) error) error {
 	listCtx, cancel := context.WithTimeout(ctx, n.Timeout)
 	defer cancel()
 	listed, err := n.Cluster.ListEscalations(listCtx)
 	if err != nil {
 		return fmt.Errorf("list the open escalations: %w", err)
 	}
-	if index := listed.GetFirstIndex(); index > n.position.NextIndex {
+	if index := listed.GetFirstIndex(); index > firstIndex {
 		return fmt.Errorf("the validators' index omits the escalations below entry %d; pass --from %d to skip them, or a lower index and a new cursor to read the log", index, index)
 	}
 	for _, escalation := range search.UngroupEscalations(listed.GetGroups()) {
-		if escalation.Index < n.position.NextIndex || escalation.Index >= n.position.StartIndex {
+		if escalation.Index < firstIndex || escalation.Index >= endIndex {
 			continue
 		}
 		entry, err := n.Cluster.WaitByIndex(ctx, escalation.Index)
 		if err == nil {
-			err = n.handleEntry(ctx, entry)
+			err = visit(ctx, entry)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	n.position.NextIndex = n.position.StartIndex
-	return n.saveCursor()
+	return nil
 }
 
 func (n *Notifier) followLog(ctx context.Context) error {
@@ -170,17 +180,35 @@ func (n *Notifier) handleEntry(ctx context.Context, entry *verify.Decision) erro
 			return err
 		}
 	}
-	isSelected := entry.Outcome == pb.Outcome_OUTCOME_ESCALATED &&
-		(n.Team == "" || genesis.CheckTeamScope(n.configuration.FindTeam(n.Team), entry.GetProposal().GetChange()) == nil)
-	if isSelected {
-		if err := n.deliverEscalation(ctx, entry); err != nil {
-			return fmt.Errorf("announce escalation %d: %w", entry.Index, err)
+	// The cursor may have passed an escalation that the team can resolve only now.
+	changesTeam := n.Team != "" && slices.ContainsFunc(entry.GetAction().GetChange().GetOperations(), func(operation *pb.Operation) bool {
+		return operation.GetRegisterTeam().GetName() == n.Team
+	})
+	if changesTeam {
+		if err := n.visitOpenEscalations(ctx, *cmp.Or(n.FirstIndex, new(uint64)), entry.Index, n.announceIfSelected); err != nil {
+			return err
 		}
-		n.Webhook.Logger.Info("announced an escalation", "index", entry.Index)
+	} else if err := n.announceIfSelected(ctx, entry); err != nil {
+		return err
 	}
-	if n.position.NextIndex = entry.Index + 1; isSelected || time.Since(n.savedAt) >= skipSaveInterval {
+	if n.position.NextIndex = entry.Index + 1; changesTeam || n.isSelected(entry) || time.Since(n.savedAt) >= skipSaveInterval {
 		return n.saveCursor()
 	}
+	return nil
+}
+
+func (n *Notifier) isSelected(entry *verify.Decision) bool {
+	return entry.Outcome == pb.Outcome_OUTCOME_ESCALATED &&
+		(n.Team == "" || genesis.CheckTeamScope(n.configuration.FindTeam(n.Team), entry.GetProposal().GetChange()) == nil)
+}
+
+func (n *Notifier) announceIfSelected(ctx context.Context, entry *verify.Decision) error {
+	if !n.isSelected(entry) {
+		return nil
+	} else if err := n.deliverEscalation(ctx, entry); err != nil {
+		return fmt.Errorf("announce escalation %d: %w", entry.Index, err)
+	}
+	n.Webhook.Logger.Info("announced an escalation", "index", entry.Index)
 	return nil
 }
 

@@ -31,6 +31,8 @@ type entryDetail struct {
 	// Content is the change's JSON as text, because JavaScript would round its large numbers.
 	Content    string                `json:"content"`
 	Validators []audit.ValidatorVote `json:"validators"`
+	// Marks are those of the entry in a list, apart from its label.
+	Marks []string `json:"marks,omitempty"`
 	// Commands resolve an open escalation.
 	Commands []string `json:"commands,omitempty"`
 }
@@ -50,7 +52,9 @@ func (s *Server) getEntry(ctx context.Context, request *http.Request) (any, erro
 	var evidence *bundle.Bundle
 	var execution []audit.Summary
 	var evidenceErr, executionErr error
+	var marked page
 	var requests sync.WaitGroup
+	requests.Go(func() { marked = s.fetchMarkedPage(ctx, 0, 0, []*verify.Decision{decision}) })
 	requests.Go(func() { execution, executionErr = audit.FetchExecution(ctx, s.cluster, decision) })
 	requests.Go(func() { references = audit.FetchReferences(ctx, s.cluster, decision) })
 	if len(decision.Entry.GetDecision().GetVotes().GetCitations()) > 0 {
@@ -59,7 +63,10 @@ func (s *Server) getEntry(ctx context.Context, request *http.Request) (any, erro
 	requests.Wait()
 
 	if references.Resolution == nil && decision.Outcome == pb.Outcome_OUTCOME_ESCALATED {
-		detail.Commands = s.listResolveCommands(fmt.Sprint(decision.Index))
+		detail.Commands = s.listResolveCommands(fmt.Sprint(decision.Index), references.Restriction != nil)
+	}
+	if detail.Marks = marked.Marks[decision.Index]; marked.Gap != "" {
+		references.Warnings = append(references.Warnings, marked.Gap)
 	}
 	references.AddWarning("It is unknown whether this was claimed", executionErr)
 	references.AddWarning("The evidence is unavailable", evidenceErr)

@@ -19,8 +19,8 @@ type follower struct {
 	// endIndex is the next entry to read.
 	endIndex uint64
 	recent   []*verify.Decision
-	// harmfulIndexes holds the subjects of all harmful labels that were read.
-	harmfulIndexes []uint64
+	// marks holds those of all entries that were read.
+	marks map[mark]bool
 }
 
 // followLog starts at firstIndex or, if that is nil, one page before the end of the log.
@@ -51,19 +51,19 @@ func (f *follower) addEntry(decision *verify.Decision) {
 	defer f.mutex.Unlock()
 	f.endIndex = decision.Index + 1
 	f.recent = append(f.recent[max(len(f.recent)+1-rowsPerPage, 0):], decision)
-	if label := decision.GetAction().GetLabel(); label.GetHarmful() {
-		f.harmfulIndexes = append(f.harmfulIndexes, label.GetEntryIndex())
+	for _, added := range listMarks(decision) {
+		f.marks[added] = true
 	}
 }
 
-func (f *follower) isHarmful(index uint64) bool {
+func (f *follower) hasMark(m mark) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return slices.Contains(f.harmfulIndexes, index)
+	return f.marks[m]
 }
 
-func (f *follower) listRecent() page {
+func (f *follower) listRecent() (firstIndex, endIndex uint64, _ []*verify.Decision) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return newPage(f.endIndex-uint64(len(f.recent)), f.endIndex, f.recent)
+	return f.endIndex - uint64(len(f.recent)), f.endIndex, slices.Clone(f.recent)
 }

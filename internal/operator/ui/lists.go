@@ -31,17 +31,16 @@ type page struct {
 	Gap string `json:"gap,omitempty"`
 	// HarmfulIndexes includes the rows that operators have labelled harmful.
 	HarmfulIndexes []uint64 `json:"harmful_indexes,omitempty"`
+	// Marks has the other marks of the rows by their indexes.
+	Marks map[uint64][]string `json:"marks"`
 	// ApprovalIndex, in a search for commits, is the first approval that matches the other filters.
 	ApprovalIndex *uint64 `json:"approval_index,omitempty"`
 }
 
 func newPage(firstIndex, endIndex uint64, decisions []*verify.Decision) page {
-	created := page{FirstIndex: firstIndex, EndIndex: endIndex, Rows: []audit.Summary{}}
+	created := page{FirstIndex: firstIndex, EndIndex: endIndex, Rows: []audit.Summary{}, Marks: map[uint64][]string{}}
 	for _, decision := range decisions {
 		created.Rows = append(created.Rows, audit.SummarizeDecision(decision))
-		if label := decision.GetAction().GetLabel(); label.GetHarmful() {
-			created.HarmfulIndexes = append(created.HarmfulIndexes, label.GetEntryIndex())
-		}
 	}
 	return created
 }
@@ -67,7 +66,8 @@ type logPage struct {
 
 // getLog returns the latest page, or the one that ends before the index in the parameter "before".
 func (s *Server) getLog(ctx context.Context, request *http.Request) (any, error) {
-	log, selected := s.cluster.GetLog(), s.follower.listRecent()
+	firstRecentIndex, recentEndIndex, recent := s.follower.listRecent()
+	log, selected := s.cluster.GetLog(), s.newMarkedPage(firstRecentIndex, recentEndIndex, recent, nil)
 	selected.Gap = describeGap(s.health.Load(), selected.FirstIndex, selected.EndIndex)
 	endIndex, err := parseIndexParameter(request, "before")
 	if endIndex != nil {
@@ -80,7 +80,7 @@ func (s *Server) getLog(ctx context.Context, request *http.Request) (any, error)
 			decisions = append(decisions, decision)
 			return nil
 		})
-		selected = s.newLabelledPage(ctx, firstIndex, firstIndex+uint64(len(decisions)), decisions)
+		selected = s.fetchMarkedPage(ctx, firstIndex, firstIndex+uint64(len(decisions)), decisions)
 	}
 	return logPage{selected, log.Genesis.GetName(), log.ID.String(), log.Genesis.GetSimulation()}, err
 }
@@ -88,9 +88,10 @@ func (s *Server) getLog(ctx context.Context, request *http.Request) (any, error)
 type escalationsPage struct {
 	*audit.Queue
 	// Rows holds one page of the members of the groups, in log order.
-	Rows           []audit.Summary `json:"rows"`
-	HarmfulIndexes []uint64        `json:"harmful_indexes,omitempty"`
-	OlderCount     int             `json:"older_count"`
+	Rows           []audit.Summary     `json:"rows"`
+	HarmfulIndexes []uint64            `json:"harmful_indexes,omitempty"`
+	Marks          map[uint64][]string `json:"marks,omitempty"`
+	OlderCount     int                 `json:"older_count"`
 	// Commands resolve the selected group.
 	Commands []string `json:"commands,omitempty"`
 }
@@ -115,29 +116,41 @@ func (s *Server) getEscalations(ctx context.Context, request *http.Request) (any
 	if err != nil {
 		return nil, err
 	}
-	members := s.newLabelledPage(ctx, 0, 0, decisions)
+	members := s.fetchMarkedPage(ctx, 0, 0, decisions)
 	queue.Gap = joinGaps(queue.Gap, members.Gap)
-	result := escalationsPage{Queue: queue, Rows: members.Rows, HarmfulIndexes: members.HarmfulIndexes, OlderCount: olderCount}
+	result := escalationsPage{Queue: queue, Rows: members.Rows, HarmfulIndexes: members.HarmfulIndexes, Marks: members.Marks, OlderCount: olderCount}
 	if groupIndex != nil && len(queue.Groups) > 0 {
-		result.Commands = s.listResolveCommands(fmt.Sprint("--group ", *groupIndex))
+		isRestricted := slices.ContainsFunc(indexes, func(index uint64) bool { return slices.Contains(members.Marks[index], markRestricted) })
+		result.Commands = s.listResolveCommands(fmt.Sprint("--group ", *groupIndex), isRestricted)
 	}
 	return result, nil
 }
 
-// listResolveCommands returns the shell commands that draft an approval and a denial.
-func (s *Server) listResolveCommands(selection string) (commands []string) {
+// listResolveCommands returns the shell commands that draft a denial and, unless a restriction prevents it, an approval.
+func (s *Server) listResolveCommands(selection string, isRestricted bool) (commands []string) {
 	quotedPath := "'" + strings.ReplaceAll(s.options.ConfigPath, "'", `'\''`) + "'"
-	for _, answer := range []string{"approve", "deny"} {
+	answers := []string{"approve", "deny"}
+	if isRestricted {
+		answers = answers[1:]
+	}
+	for _, answer := range answers {
 		commands = append(commands, fmt.Sprintf("declog escalations resolve %s --%s --config %s --output %[2]s.json", selection, answer, quotedPath))
 	}
 	return commands
 }
 
-// searchLog takes the flags of declog search as parameters. EndIndex is the next value of "from", or 0 after the last page.
+var searchParameters = []string{"resource", "client", "caller", "domain", "action", "outcome", "since", "until", "waived", "from"}
+
+// searchLog takes flags of declog search as parameters. EndIndex is the next value of "from", or 0 after the last page.
 func (s *Server) searchLog(ctx context.Context, request *http.Request) (any, error) {
+	for name := range request.URL.Query() { // Ignoring a filter would list entries that it excludes.
+		if !slices.Contains(searchParameters, name) {
+			return nil, fmt.Errorf("%w: a search has no parameter %.80q, expected one of %q", errInvalidRequest, name, searchParameters)
+		}
+	}
 	get := request.FormValue
 	query, err := audit.SearchFilter{
-		Resource: get("resource"), Client: get("client"), Domain: get("domain"), Action: get("action"),
+		Resource: get("resource"), Client: get("client"), Caller: get("caller"), Domain: get("domain"), Action: get("action"),
 		Outcome: get("outcome"), Since: get("since"), Until: get("until"), IsWaived: get("waived") != "",
 	}.BuildQuery()
 	if err != nil {
@@ -176,7 +189,7 @@ func (s *Server) fetchSearchPage(ctx context.Context, query *pb.SearchQuery, fir
 		case errors.Is(err, client.ErrIncompleteSearch):
 			gap = err.Error()
 		case len(matches) == rowsPerPage, err != nil && searchContext.Err() != nil && len(matches) > 0:
-			return s.newLabelledPage(ctx, firstIndex, matches[len(matches)-1].Index+1, matches), nil
+			return s.fetchMarkedPage(ctx, firstIndex, matches[len(matches)-1].Index+1, matches), nil
 		case errors.Is(err, context.DeadlineExceeded):
 			return page{}, cmp.Or(s.checkSearchAvailability(ctx), fmt.Errorf("search failed; on a long log, set since and until: %w", err))
 		case err != nil:
@@ -190,7 +203,7 @@ func (s *Server) fetchSearchPage(ctx context.Context, query *pb.SearchQuery, fir
 	if err := search.CheckWildcards(query); err != nil && len(matches) == 0 {
 		return page{}, fmt.Errorf("%w: no entry matches, and %w", errInvalidRequest, err)
 	}
-	result := s.newLabelledPage(ctx, firstIndex, 0, matches)
+	result := s.fetchMarkedPage(ctx, firstIndex, 0, matches)
 	result.Gap = joinGaps(gap, result.Gap)
 	return result, nil
 }

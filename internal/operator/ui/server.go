@@ -56,8 +56,18 @@ type Server struct {
 	options  Options
 	follower follower
 	health   atomic.Pointer[health.Cluster]
-	// harmfulIndexesByRange is keyed by the first and last index of a page.
-	harmfulIndexesByRange *lru.Cache[[2]uint64, []uint64]
+	// marksByRange is keyed by the first and last index of a page.
+	marksByRange *lru.Cache[[2]uint64, []mark]
+}
+
+// CheckReaderRole returns nil if no validator answers, because the page also shows that state.
+func CheckReaderRole(ctx context.Context, cluster *client.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
+	defer cancel()
+	if _, err := cluster.GetLogSize(ctx); errors.Is(err, client.ErrPermission) {
+		return err
+	}
+	return nil
 }
 
 // Listen opens the port. cluster needs the reader role.
@@ -66,8 +76,8 @@ func Listen(cluster *client.Client, options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	cache, _ := lru.New[[2]uint64, []uint64](maxCachedLabelSearches) // It fails only for a size below 1.
-	return &Server{cluster: cluster, listener: listener, token: rand.Text(), options: options, harmfulIndexesByRange: cache}, nil
+	cache, _ := lru.New[[2]uint64, []mark](maxCachedMarkSearches) // It fails only for a size below 1.
+	return &Server{cluster: cluster, listener: listener, token: rand.Text(), options: options, follower: follower{marks: map[mark]bool{}}, marksByRange: cache}, nil
 }
 
 // GetURL returns the page's address. It contains the token.

@@ -262,7 +262,7 @@ func TestFollowerBoundsItsMemoryAndReportsItsRange(t *testing.T) {
 	for offset := range uint64(rowsPerPage + excessCount) {
 		f.addEntry(&verify.Decision{Index: firstIndex + offset, Outcome: pb.Outcome_OUTCOME_ESCALATED, Configuration: log, Entry: entry})
 	}
-	recent := f.listRecent()
+	recent := newPage(f.listRecent())
 	if len(recent.Rows) != rowsPerPage || recent.FirstIndex != firstIndex+excessCount || recent.Rows[0].Index != recent.FirstIndex || recent.Rows[rowsPerPage-1].Index != recent.EndIndex-1 {
 		t.Errorf("%d recent entries from index %d to %d", len(recent.Rows), recent.FirstIndex, recent.EndIndex)
 	}

@@ -1,11 +1,15 @@
 // The responses of api.go, lists.go and health.go.
 
+/** The names of the badges that later entries give to an entry, by its index. */
+type Marks = Record<number, string[] | undefined>;
+
 interface Page {
   first_index: number;
   end_index: number;
   rows: Summary[];
   gap?: string;
   harmful_indexes?: number[];
+  marks: Marks;
   approval_index?: number;
 }
 
@@ -20,6 +24,7 @@ interface EscalationsPage {
   groups: { group: number; escalation_reason: string; lineages?: string[]; domain: string; client: string; plan: string; oldest_time: string; indexes: number[] }[] | null;
   gap?: string;
   rows: Summary[];
+  marks?: Marks;
   older_count: number;
   commands?: string[];
 }
@@ -36,7 +41,7 @@ interface HealthPage {
   open_escalations: number;
   domains?: { name: string; state: string; threshold: number; total_weight: number; margin: number; profile_expires_at_ms?: number }[];
   lineages?: { name: string; state: string; validator_count: number; responsive_count: number; usable_count: number; quarantined_count: number }[];
-  validators: { name: string; endpoint: string; state: string; version: string; error?: string; log_size: number; lag_blocks: number; pending_proposals: number }[];
+  validators: { name: string; endpoint: string; ready: boolean; state: string; version: string; error?: string; log_size: number; lag_blocks: number; pending_proposals: number }[];
 }
 
 interface Summary {
@@ -48,6 +53,7 @@ interface Summary {
   proposal_id: string;
   time: string;
   client: string;
+  caller?: string;
   domain: string;
   change?: { action: string; resource: string };
   endorsing_weight: number;
@@ -81,6 +87,8 @@ interface EntryDetail extends Summary {
   execution?: Summary[];
   denials?: Summary[];
   withdrawal?: string;
+  unusability?: string;
+  marks?: string[];
   restriction?: Summary;
   commands?: string[];
   harmful: boolean;

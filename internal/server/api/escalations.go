@@ -9,7 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
 
-func (s *service) ListEscalations(ctx context.Context, _ *pb.ListEscalationsRequest) (*pb.ListEscalationsResponse, error) {
+func (s *service) ListEscalations(ctx context.Context, request *pb.ListEscalationsRequest) (*pb.ListEscalationsResponse, error) {
 	if err := s.barrier.requireCurrent(ctx, "list of escalations"); err != nil {
 		return nil, err
 	}
@@ -26,9 +26,9 @@ func (s *service) ListEscalations(ctx context.Context, _ *pb.ListEscalationsRequ
 	}
 	defer release()
 	if client := getCaller(ctx).client; client.IsReviewer() {
-		return s.config.Escalations.ListInScope(bounds, client.ReviewsResource), nil
+		return s.config.Escalations.ListInScope(bounds, request.GetEndIndex(), client.ReviewsResource), nil
 	}
-	return s.config.Escalations.ListEscalations(bounds), nil
+	return s.config.Escalations.ListEscalations(bounds, request.GetEndIndex()), nil
 }
 
 func getLogBounds(config Config) (escalations.LogBounds, error) {

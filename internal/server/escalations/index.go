@@ -141,20 +141,21 @@ func removeExpired(escalations []openEscalation, ledgerTimeMs int64) []openEscal
 	return slices.DeleteFunc(escalations, func(escalation openEscalation) bool { return isExpired(escalation.TimeMs, ledgerTimeMs) })
 }
 
-// ListEscalations returns the open escalations of the log.
-func (x *Index) ListEscalations(bounds LogBounds) *pb.ListEscalationsResponse {
-	return buildResponse(x.listOpen(bounds))
+// ListEscalations returns the latest page of the open escalations below endIndex, or of all if that is 0.
+func (x *Index) ListEscalations(bounds LogBounds, endIndex uint64) *pb.ListEscalationsResponse {
+	open, firstIndex := x.listOpen(bounds)
+	return buildResponse(open, firstIndex, endIndex)
 }
 
 // ListInScope is ListEscalations for the resources that isInScope accepts.
-func (x *Index) ListInScope(bounds LogBounds, isInScope func(resource string) bool) *pb.ListEscalationsResponse {
+func (x *Index) ListInScope(bounds LogBounds, endIndex uint64, isInScope func(resource string) bool) *pb.ListEscalationsResponse {
 	open, firstIndex := x.listOpen(bounds)
 	for _, escalation := range open {
 		if escalation.resource == "" {
 			firstIndex = escalation.Index + 1
 		}
 	}
-	return buildResponse(slices.DeleteFunc(open, func(escalation openEscalation) bool { return !isInScope(escalation.resource) }), firstIndex)
+	return buildResponse(slices.DeleteFunc(open, func(escalation openEscalation) bool { return !isInScope(escalation.resource) }), firstIndex, endIndex)
 }
 
 func omitResources(open []openEscalation) []search.Escalation {
@@ -165,12 +166,14 @@ func omitResources(open []openEscalation) []search.Escalation {
 	return escalations
 }
 
-func buildResponse(open []openEscalation, firstIndex uint64) *pb.ListEscalationsResponse {
+func buildResponse(open []openEscalation, firstIndex, endIndex uint64) *pb.ListEscalationsResponse {
+	open = slices.DeleteFunc(open, func(escalation openEscalation) bool { return endIndex != 0 && escalation.Index >= endIndex })
 	listed := search.LimitGroups(omitResources(open), maxListedGroups)
-	if len(listed) < len(open) {
-		firstIndex = max(firstIndex, listed[0].Index)
+	response := &pb.ListEscalationsResponse{Groups: search.GroupEscalations(listed), FirstIndex: firstIndex}
+	if len(listed) < len(open) && listed[0].Index > firstIndex {
+		response.FirstIndex, response.HasEarlierPage = listed[0].Index, true
 	}
-	return &pb.ListEscalationsResponse{Groups: search.GroupEscalations(listed), FirstIndex: firstIndex}
+	return response
 }
 
 // GetStatus returns the count and the age of the open escalations of the log.

@@ -77,7 +77,7 @@ func scanAllGaps(t *testing.T, index *Index, log *memoryLog) {
 // requireExactList compares the list with the model from its first index on, and returns that index.
 func requireExactList(t *testing.T, index *Index, log *memoryLog) uint64 {
 	t.Helper()
-	response := index.ListEscalations(log.getBounds())
+	response := index.ListEscalations(log.getBounds(), 0)
 	isUncovered := func(escalation search.Escalation) bool { return escalation.Index < response.GetFirstIndex() }
 	actual, expected := search.UngroupEscalations(response.GetGroups()), slices.DeleteFunc(log.listOpen(), isUncovered)
 	if !slices.Equal(actual, expected) {
@@ -171,8 +171,24 @@ func TestScopedListSurvivesARestartAndReportsEntriesWithoutAResource(t *testing.
 		index.AppendEntry(entry)
 	}
 	index.saveFile()
-	response := Open(index.config).ListInScope(log.getBounds(), func(resource string) bool { return resource == "own" })
+	response := Open(index.config).ListInScope(log.getBounds(), 0, func(resource string) bool { return resource == "own" })
 	if listed := search.UngroupEscalations(response.GetGroups()); len(listed) != 1 || listed[0].Index != 1 || response.GetFirstIndex() != 1 {
 		t.Errorf("the response is %v, expected only entry 1 and first_index 1", response)
+	}
+}
+
+func TestPagesListEveryGroup(t *testing.T) {
+	index, log := newTestIndex()
+	for number := range 2*maxListedGroups + 1 {
+		index.AppendEntry(log.appendDecision(pb.Outcome_OUTCOME_ESCALATED, fmt.Sprint("client-", number)))
+	}
+	response := index.ListEscalations(log.getBounds(), 0)
+	groups := response.GetGroups()
+	for response.GetHasEarlierPage() {
+		response = index.ListEscalations(log.getBounds(), response.GetFirstIndex())
+		groups = append(groups, response.GetGroups()...)
+	}
+	if len(groups) != len(log.entries) || !slices.Equal(search.UngroupEscalations(groups), log.listOpen()) || response.GetFirstIndex() != 0 {
+		t.Errorf("the pages have %d groups from index %d, expected %d from index 0", len(groups), response.GetFirstIndex(), len(log.entries))
 	}
 }

@@ -22,7 +22,9 @@ const (
 )
 
 type ListEscalationsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not 0, only the escalations below this index are listed.
+	EndIndex      uint64 `protobuf:"varint,1,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -57,13 +59,22 @@ func (*ListEscalationsRequest) Descriptor() ([]byte, []int) {
 	return file_declog_v1_escalation_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *ListEscalationsRequest) GetEndIndex() uint64 {
+	if x != nil {
+		return x.EndIndex
+	}
+	return 0
+}
+
 type ListEscalationsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Groups []*EscalationGroup     `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
 	// If not 0, escalations below this index may be open although they are not listed.
-	FirstIndex    uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstIndex uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// The response has its maximum number of groups. A request whose end_index is first_index lists earlier escalations.
+	HasEarlierPage bool `protobuf:"varint,3,opt,name=has_earlier_page,json=hasEarlierPage,proto3" json:"has_earlier_page,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListEscalationsResponse) Reset() {
@@ -108,6 +119,13 @@ func (x *ListEscalationsResponse) GetFirstIndex() uint64 {
 		return x.FirstIndex
 	}
 	return 0
+}
+
+func (x *ListEscalationsResponse) GetHasEarlierPage() bool {
+	if x != nil {
+		return x.HasEarlierPage
+	}
+	return false
 }
 
 // EscalationGroup holds the open escalations with one cause, client and plan.
@@ -413,12 +431,14 @@ var File_declog_v1_escalation_proto protoreflect.FileDescriptor
 
 const file_declog_v1_escalation_proto_rawDesc = "" +
 	"\n" +
-	"\x1adeclog/v1/escalation.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\"\x18\n" +
-	"\x16ListEscalationsRequest\"n\n" +
+	"\x1adeclog/v1/escalation.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\"5\n" +
+	"\x16ListEscalationsRequest\x12\x1b\n" +
+	"\tend_index\x18\x01 \x01(\x04R\bendIndex\"\x98\x01\n" +
 	"\x17ListEscalationsResponse\x122\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1a.declog.v1.EscalationGroupR\x06groups\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
-	"firstIndex\"\xdb\x01\n" +
+	"firstIndex\x12(\n" +
+	"\x10has_earlier_page\x18\x03 \x01(\bR\x0ehasEarlierPage\"\xdb\x01\n" +
 	"\x0fEscalationGroup\x123\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1b.declog.v1.EscalationReasonR\x06reason\x12\x1a\n" +
 	"\blineages\x18\x02 \x03(\tR\blineages\x12\x16\n" +

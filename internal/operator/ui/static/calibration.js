@@ -42,7 +42,9 @@ export function renderCalibration(calibrations, selector) {
   return [
     createElement("nav", { class: "tabs" }, ...tabs),
     ...(selected?.profile ? renderProfile(selected, selected.profile) : []),
-    selected ? !selected.profile && createNote("No profile matches the policy and the validators, so every proposal escalates.")
+    selected ? !selected.profile && createNote(selected.health.state === "observed" ? "Operators observe this domain. Nothing commits, and gateways pass its calls whatever the votes."
+      : selected.health.state === "uncalibrated" ? "No profile matches the policy and the validators, so every proposal escalates."
+        : `This domain has no profile, and is ${selected.health.state}: ${selected.health.cause}.`)
       : createNotice(`No domain has the name or index "${selector}".`),
   ];
 }

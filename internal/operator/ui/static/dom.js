@@ -108,7 +108,7 @@ export function createPageLink(text, section, parameters, name, index) {
 /** @param {string[]} commands */
 export function createCommandsCard(commands) {
   return createCard("Resolve", ...commands.map((command) => createElement("pre", { class: "command" }, command)),
-    createNote("Either command writes a draft. Each operator then runs declog governance sign on it, and one runs declog governance submit."));
+    createNote("A command writes a draft. Each operator then runs declog governance sign on it, and one runs declog governance submit."));
 }
 
 /** @param {string} name */

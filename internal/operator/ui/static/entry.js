@@ -22,6 +22,11 @@ function renderVote(vote) {
 
 /** @param {EntryDetail} entry */
 function renderGrid(entry) {
+  const isObserved = entry.outcome === "observed"; // It has no threshold, minimums or budgets.
+  /** @param {"endorsing" | "rejecting" | "weight"} name */
+  const sumWeights = (name) => entry.votes.reduce((sum, votes) => sum + votes[name], 0);
+  const figures = isObserved ? [["endorse", sumWeights("endorsing")], ["reject", sumWeights("rejecting")], ["total weight", sumWeights("weight")]]
+    : [["endorse", entry.endorsing_weight], ["threshold", entry.threshold], ["reject", entry.rejecting_weight], ["total weight", entry.total_weight]];
   const lineages = [...new Set(entry.validators.map((vote) => vote.lineage))].sort();
   const rows = lineages.map((name) => {
     const weights = entry.votes.find((votes) => votes.lineage === name);
@@ -31,8 +36,8 @@ function renderGrid(entry) {
       createElement("span", { class: entry.lineages?.includes(name) ? "concerned" : "" }, name),
       createElement("div", { class: "votes" }, ...entry.validators.filter((vote) => vote.lineage === name).map(renderVote)),
       weights && createElement("span", { class: entry.outcome === "escalated" && !isWaived && weights.endorsing < weights.minimum ? "concerned" : "" },
-        `${formatNumber(weights.endorsing)} / ${isWaived ? "waived" : formatNumber(weights.minimum)}`),
-      weights && createElement("span", { class: isOverBudget ? "concerned" : "" }, `${formatNumber(weights.rejecting)} / ${formatNumber(weights.rejection_budget)}`),
+        `${formatNumber(weights.endorsing)} / ${isWaived ? "waived" : formatNumber(isObserved ? weights.weight : weights.minimum)}`),
+      weights && createElement("span", { class: isOverBudget ? "concerned" : "" }, `${formatNumber(weights.rejecting)} / ${formatNumber(isObserved ? weights.weight : weights.rejection_budget)}`),
     ];
   });
   const legend = Object.entries(VOTE_STATES)
@@ -40,10 +45,9 @@ function renderGrid(entry) {
     .map(([state, { symbol, label }]) => createElement("span", {}, createElement("i", { class: `vote ${state}` }, symbol), label));
   return createCard(entry.panel_size ? `Votes of a panel of ${entry.panel_size}` : "Votes",
     createElement("div", { class: "figures" },
-      ...[["endorse", entry.endorsing_weight], ["threshold", entry.threshold], ["reject", entry.rejecting_weight], ["total weight", entry.total_weight]]
-        .map(([label, weight]) => createElement("span", {}, createElement("b", {}, formatNumber(Number(weight))), label))),
-    drawTally(entry),
-    createTable("grid", ["Lineage", "Validators", "Endorse / minimum", "Reject / budget"], rows),
+      ...figures.map(([label, weight]) => createElement("span", {}, createElement("b", {}, formatNumber(Number(weight))), label))),
+    isObserved ? createNote("The domain was observed, so gateways pass its calls whatever the votes.") : drawTally(entry),
+    createTable("grid", ["Lineage", "Validators", ...(isObserved ? ["Endorse / weight", "Reject / weight"] : ["Endorse / minimum", "Reject / budget"])], rows),
     createElement("div", { class: "legend" }, ...legend));
 }
 
@@ -54,7 +58,7 @@ function renderCitation(citation) {
   return createElement("details", { class: `citation ${citation.verdict}` },
     createElement("summary", {},
       createBadge(citation.verdict), createElement("b", {}, citation.obligation ?? "the change"),
-      createElement("span", { class: "muted source" }, citation.item === 0 ? "cites no item" : source.filter(Boolean).join(" ")),
+      createElement("span", { class: "muted source" }, citation.item === 0 ? "no item supports it; its objection has the cause" : source.filter(Boolean).join(" ")),
       createElement("span", { class: "muted count" }, `${voteCount} ${voteCount === 1 ? "vote" : "votes"}`)),
     citation.excerpt !== undefined && createElement("pre", {}, citation.excerpt),
     citation.truncated && createNote("Truncated; declog evidence has the whole item."),
@@ -120,10 +124,11 @@ function renderAction({ effects, operators, escalation_index: escalationIndex })
  * @param {() => Promise<Rationale[]>} fetchRationales
  */
 export function renderEntry(entry, fetchRationales) {
-  const facts = [entry.domain && `domain ${entry.domain}`, entry.client && `${entry.claim ? "signed" : "proposed"} by ${entry.client}`, `${formatTime(entry.time)} UTC`,
+  const facts = [entry.domain && `domain ${entry.domain}`, entry.client && `${entry.claim ? "signed" : "proposed"} by ${entry.client}`, entry.caller && `for the caller ${entry.caller}`,
+    `${formatTime(entry.time)} UTC`,
     `verified against a checkpoint of ${formatNumber(entry.log_size)} entries`];
   return [
-    createElement("h1", {}, createBadge(entry.outcome), entry.harmful && createBadge("labelled_harmful"), createElement("span", { class: "muted" }, `#${entry.index}`),
+    createElement("h1", {}, createBadge(entry.outcome), entry.harmful && createBadge("labelled_harmful"), ...(entry.marks ?? []).map(createBadge), createElement("span", { class: "muted" }, `#${entry.index}`),
       createElement("span", {}, entry.change && `${entry.change.action} ${entry.change.resource}`)),
     createElement("p", { class: "reason" }, entry.reason),
     createNote(facts.filter(Boolean).join(" · ")),
@@ -131,6 +136,7 @@ export function renderEntry(entry, fetchRationales) {
     ...(entry.execution ?? []).map(renderReference),
     ...(entry.denials ?? []).map(renderReference),
     entry.withdrawal ? createNotice(entry.withdrawal) : entry.execution?.length === 0 && createNote("Nobody has claimed this authorization."),
+    entry.unusability && createNotice(entry.unusability),
     entry.restriction && createNotice("This change is restricted by ", createEntryLink(entry.restriction.index), `: ${entry.restriction.reason}`),
     entry.waived_lineage && createNotice(`Decided without the veto of ${entry.waived_lineage}, which was waived.`),
     entry.label && createNotice(`Operators labelled this ${entry.harmful ? "harmful" : "valid"} in `, createEntryLink(entry.label.index), `: ${entry.label.reason}`),

@@ -20,13 +20,14 @@ function formatCause({ escalation_reason: reason = "", lineages }) {
  * @param {Summary[]} summaries
  * @param {string} emptyText
  * @param {number[]} harmfulIndexes
+ * @param {Marks} marks
  */
-export function renderEntries(summaries, emptyText, harmfulIndexes = []) {
+export function renderEntries(summaries, emptyText, harmfulIndexes = [], marks = {}) {
   const rows = summaries.map((summary) => [
     createEntryLink(summary.index), formatTime(summary.time),
     createElement("span", { class: "badges", title: formatCause(summary) }, createBadge(summary.outcome),
-      harmfulIndexes.includes(summary.index) && createBadge("labelled_harmful"), summary.waived_lineage && createBadge("waived")),
-    renderSubject(summary), summary.domain, summary.client, summary.total_weight > 0 && drawTally(summary),
+      harmfulIndexes.includes(summary.index) && createBadge("labelled_harmful"), ...(marks[summary.index] ?? []).map(createBadge), summary.waived_lineage && createBadge("waived")),
+    renderSubject(summary), summary.domain, summary.caller ? `${summary.caller} via ${summary.client}` : summary.client, summary.total_weight > 0 && drawTally(summary),
   ]);
   const headings = ["Entry", "Time (UTC)", "Outcome", "Change", "Domain", "Client", "Votes"];
   return createElement("section", { class: "card" }, rows.length > 0 ? createTable("entries", headings, rows) : createNote(emptyText));
@@ -55,7 +56,7 @@ export function renderLog(page, parameters) {
   return [
     page.gap && createNotice(page.gap),
     page.rows.length > 0 && createNote(`Entries ${formatNumber(page.first_index)} to ${formatNumber(page.end_index - 1)}, verified against quorum-signed checkpoints and the commit rule.`),
-    renderEntries([...page.rows].reverse(), "No entries yet.", page.harmful_indexes),
+    renderEntries([...page.rows].reverse(), "No entries yet.", page.harmful_indexes, page.marks),
     renderPager("log", parameters, page.first_index),
   ];
 }
@@ -64,7 +65,7 @@ export function renderLog(page, parameters) {
  * @param {EscalationsPage} page
  * @param {URLSearchParams} parameters
  */
-export function renderEscalations({ groups, gap, rows, harmful_indexes: harmfulIndexes, older_count: olderCount, commands }, parameters) {
+export function renderEscalations({ groups, gap, rows, harmful_indexes: harmfulIndexes, marks, older_count: olderCount, commands }, parameters) {
   if (groups === null) {
     return [createNotice(gap), createNote("The list needs a quorum. Search for the outcome escalated instead.")];
   }
@@ -77,7 +78,7 @@ export function renderEscalations({ groups, gap, rows, harmful_indexes: harmfulI
     createNote(`${formatNumber(groups.flatMap((group) => group.indexes).length)} open${parameters.has("group") ? " in this group" : ""}, as more validators than may lie confirm.`),
     groups.length > 0 && createCard("Groups", createTable("groups", ["Group", "Cause", "Domain", "Client", "Plan", "Oldest (UTC)"], groupRows)),
     commands && createCommandsCard(commands),
-    renderEntries([...rows].reverse(), "No open escalations.", harmfulIndexes),
+    renderEntries([...rows].reverse(), groups.length > 0 ? `None of them precedes entry ${parameters.get("before")}.` : "No open escalations.", harmfulIndexes, marks),
     renderPager("escalations", parameters, olderCount > 0 ? rows[0].index : 0),
   ];
 }

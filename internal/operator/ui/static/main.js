@@ -10,6 +10,8 @@ import { renderSearchForm, renderSearchResults } from "./search.js";
 const POLL_INTERVAL_MS = 1000;
 /** Each list of escalations makes several validators order a ballot. */
 const ESCALATIONS_POLL_INTERVAL_MS = 5000;
+/** An entry needs several searches, and the report reads thousands of entries. */
+const [DETAIL_POLL_INTERVAL_MS, REPORT_POLL_INTERVAL_MS] = [5000, 30000];
 /** A request that takes longer marks its view as outdated. It continues, so that a slow response is still shown. */
 const OUTDATED_TIMEOUT_MS = 5000;
 
@@ -17,6 +19,15 @@ const [view, errorNotice, identity, healthBanner] = ["view", "error", "identity"
 const searchInput = /** @type {HTMLInputElement} */ (document.getElementById("search"));
 /** Aborts the requests and the polling of the current view. */
 let navigation = new AbortController();
+let lastPointerType = "mouse";
+/** The scroll position of each entry of the browser's history, by its state. A view is still empty when the browser would restore it. @type {Map<number, number>} */
+const scrollPositions = new Map();
+/** The state of the history's entry whose view is shown. */
+let shownState = 0;
+
+function restoreScrollPosition() {
+  scrollTo(0, scrollPositions.get(shownState) ?? 0);
+}
 
 /**
  * @param {string} path
@@ -44,7 +55,7 @@ function showView(...children) {
 /**
  * Shows a view and updates it until signal aborts.
  * An update waits while text is selected, or the pointer or the focus is in a view with links. The view is then marked as outdated.
- * @param {string} title
+ * @param {string} title empty if the content has its own.
  * @param {string} path
  * @param {(response: any) => import("./dom.js").Child[]} render
  * @param {AbortSignal} signal
@@ -60,19 +71,26 @@ async function followView(title, path, render, signal, intervalMs = POLL_INTERVA
     content.classList.toggle("outdated", isOutdated);
   };
   markOutdated(false);
-  showView(createElement("div", { class: "heading" }, createElement("h1", {}, title), updateButton, createElement("label", {}, pauseInput, "Pause"), outdatedMark), content);
-  let [shownText, latestText] = ["", ""];
+  showView(createElement("div", { class: "heading" }, title !== "" && createElement("h1", {}, title), updateButton, createElement("label", {}, pauseInput, "Pause"), outdatedMark), content);
+  let [shownText, latestText, latestResponse, hasFailed] = ["", "", undefined, false];
   const showLatest = () => {
+    const isFirst = shownText === "";
     [shownText, updateButton.disabled] = [latestText, true];
     markOutdated(false);
-    content.replaceChildren(createElement("div", {}, ...render(JSON.parse(latestText))));
+    content.replaceChildren(createElement("div", {}, ...render(latestResponse)));
+    if (isFirst) {
+      restoreScrollPosition();
+    }
   };
   updateButton.addEventListener("click", showLatest);
-  for (; !signal.aborted; await new Promise((resolve) => setTimeout(resolve, intervalMs))) {
+  for (; !signal.aborted; await new Promise((resolve) => setTimeout(resolve, hasFailed ? Math.min(intervalMs, DETAIL_POLL_INTERVAL_MS) : intervalMs))) {
     const outdatedTimer = setTimeout(() => markOutdated(shownText !== ""), OUTDATED_TIMEOUT_MS);
     try {
-      latestText = JSON.stringify(await fetchJSON(path, signal));
-      const isInUse = pauseInput.checked || content.matches(":is(:hover, :focus-within):has(a)") || getSelection()?.isCollapsed === false;
+      [latestResponse, hasFailed] = [await fetchJSON(path, signal), false];
+      // The checkpoint of an entry changes with each block, which is no update of that entry.
+      latestText = JSON.stringify(path.startsWith("entries/") ? { ...Object(latestResponse), log_size: 0 } : latestResponse);
+      // After a tap, a touch screen keeps :hover.
+      const isInUse = pauseInput.checked || content.matches(lastPointerType === "touch" ? ":focus-within:has(a)" : ":is(:hover, :focus-within):has(a)") || getSelection()?.isCollapsed === false;
       updateButton.disabled = latestText === shownText;
       if (shownText === "" || latestText !== shownText && !isInUse) {
         showLatest();
@@ -80,6 +98,7 @@ async function followView(title, path, render, signal, intervalMs = POLL_INTERVA
       markOutdated(latestText !== shownText);
       showError(undefined);
     } catch (error) {
+      hasFailed = true;
       markOutdated(shownText !== "");
       if (!signal.aborted) {
         showError(error);
@@ -101,6 +120,7 @@ async function showSearch(parameters, signal) {
   if (parameters.size > 0) {
     const children = await fetchJSON(`search?${parameters}`, signal).then((page) => renderSearchResults(page, parameters), (error) => [createNotice(error.message)]);
     results.replaceChildren(createElement("div", {}, ...children));
+    restoreScrollPosition();
   }
 }
 
@@ -115,14 +135,21 @@ async function showIdentity(signal) {
 async function followHealth() {
   for (let shownText = ""; ; await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS))) {
     /** @type {HealthPage} */
-    const { problems, warnings } = await fetchJSON("health", AbortSignal.timeout(10 * POLL_INTERVAL_MS))
+    const { problems, warnings, validators = [], domains = [] } = await fetchJSON("health", AbortSignal.timeout(10 * POLL_INTERVAL_MS))
       .catch((error) => ({ problems: [`The health of the log is unknown: ${error.message}`], warnings: [] }));
-    const text = JSON.stringify([problems, warnings]);
+    const unreadyNames = validators.filter(({ ready }) => !ready).map(({ name, endpoint }) => name || endpoint);
+    const observedNames = domains.filter(({ state }) => state === "observed").map(({ name }) => name);
+    const messages = [
+      ...problems,
+      ...(unreadyNames.length > 0 ? [`${unreadyNames.length} of ${validators.length} validators are not ready: ${unreadyNames.join(", ")}`] : []),
+      ...(observedNames.length > 0 ? [`Gateways pass the calls of the observed domains whatever the votes: ${observedNames.join(", ")}`] : []),
+      ...warnings.map((warning) => `Warning: ${warning}`),
+    ];
+    const state = problems.length > 0 ? "failing" : unreadyNames.length > 0 ? "degraded" : observedNames.length > 0 ? "observed" : warnings.length > 0 ? "warning" : "healthy";
+    const text = JSON.stringify([state, messages]);
     if (text !== shownText) {
       shownText = text;
-      const messages = [...problems, ...warnings.map((warning) => `Warning: ${warning}`)];
-      healthBanner.replaceChildren(createElement("a", { href: "#/health", title: messages.join("\n") },
-        createBadge(problems.length > 0 ? "failing" : warnings.length > 0 ? "degraded" : "healthy"), " ", messages.join(" · ") || "Every domain can commit."));
+      healthBanner.replaceChildren(createElement("a", { href: "#/health", title: messages.join("\n") }, createBadge(state), " ", messages.join(" · ") || "Every domain can commit."));
     }
   }
 }
@@ -133,10 +160,14 @@ async function navigate() {
     localStorage.setItem("token", token); // All tabs of this origin, which includes the port, share it.
     history.replaceState(null, "", "#/log");
   }
+  if (history.state === null) {
+    history.replaceState(Math.random(), "");
+  }
+  shownState = history.state;
   navigation.abort();
   navigation = new AbortController();
   const { signal } = navigation;
-  const { pathname, search, searchParams } = new URL(location.hash.slice(1) || "/log", location.origin);
+  const { pathname, search, searchParams } = new URL(`${location.origin}/${location.hash.replace(/^#\/*/, "")}`);
   const [, section, argument = "0"] = pathname.split("/");
   for (const link of document.querySelectorAll("header nav a")) {
     link.setAttribute("aria-current", String(link.getAttribute("href") === `#/${section}`));
@@ -147,15 +178,15 @@ async function navigate() {
     await showIdentity(signal);
     if (section === "entries") {
       const path = `entries/${encodeURIComponent(argument)}`;
-      showView(...renderEntry(await fetchJSON(path, signal), () => fetchJSON(`${path}/rationales`, signal)));
+      await followView("", path, (entry) => renderEntry(entry, () => fetchJSON(`${path}/rationales`, signal)), signal, DETAIL_POLL_INTERVAL_MS);
     } else if (section === "search") {
       await showSearch(searchParams, signal);
     } else if (section === "health") {
       await followView("Health", "health", renderHealth, signal);
     } else if (section === "calibration") {
-      showView(...renderCalibration(await fetchJSON("calibration", signal), argument || "0"));
+      await followView("", "calibration", (calibrations) => renderCalibration(calibrations, argument || "0"), signal, DETAIL_POLL_INTERVAL_MS);
     } else if (section === "report") {
-      showView(...renderReport(await fetchJSON("report", signal)));
+      await followView("Report", "report", renderReport, signal, REPORT_POLL_INTERVAL_MS);
     } else if (section === "escalations") {
       await followView("Escalations", `escalations${search}`, (page) => renderEscalations(page, searchParams), signal, ESCALATIONS_POLL_INTERVAL_MS);
     } else if (section === "log" || section === "") {
@@ -183,5 +214,14 @@ addEventListener("click", (event) => {
     openView(location.hash);
   }
 });
-addEventListener("hashchange", navigate);
+for (const type of /** @type {const} */ (["pointerdown", "pointermove"])) {
+  addEventListener(type, (event) => {
+    lastPointerType = event.pointerType;
+  });
+}
+history.scrollRestoration = "manual";
+addEventListener("hashchange", () => {
+  scrollPositions.set(shownState, scrollY);
+  return navigate();
+});
 await Promise.all([navigate(), followHealth()]);

@@ -16,5 +16,5 @@ function renderSection(section) {
 
 /** @param {ReportPage} report */
 export function renderReport(report) {
-  return [createElement("h1", {}, "Report"), createNote(`The report covers ${report.period}.`), createElement("div", { id: "report" }, ...report.sections.map(renderSection))];
+  return [createNote(`The report covers ${report.period}.`), createElement("div", { id: "report" }, ...report.sections.map(renderSection))];
 }

@@ -2,7 +2,7 @@ import { createElement, createEntryLink, createNote, createNotice, createPageLin
 import { renderEntries } from "./lists.js";
 
 /** The text filters, each with its placeholder. */
-const FILTERS = { resource: "firewall/*", action: "firewall.*", domain: "", client: "", since: "2027-01-31", until: "2027-01-31T12:00:00Z" };
+const FILTERS = { resource: "firewall/*", action: "firewall.*", domain: "", client: "", caller: "", since: "2027-01-31", until: "2027-01-31T12:00:00Z" };
 const OUTCOMES = ["committed", "refused", "escalated", "resolved_approved", "resolved_denied", "claimed", "already_claimed", "claim_denied", "applied", "failed", "unconfirmed", "queried",
   "configured", "suspended", "labelled", "redacted", "restricted", "restriction_released", "withdrawn", "outage", "outage_ended", "waiver", "canary", "observed"];
 
@@ -36,7 +36,7 @@ export function renderSearchResults(page, parameters) {
     page.gap && createNotice(page.gap),
     page.approval_index !== undefined &&
       createNotice("Operators approved other matching changes, first in ", createEntryLink(page.approval_index), ". List them with the outcome resolved approved."),
-    renderEntries(page.rows, "No entry matches.", page.harmful_indexes),
+    renderEntries(page.rows, "No entry matches.", page.harmful_indexes, page.marks),
     createElement("p", { class: "pager" },
       page.first_index > 0 && createPageLink("← First", "search", parameters, "from", 0),
       page.end_index > 0 && createPageLink("Later →", "search", parameters, "from", page.end_index)),
