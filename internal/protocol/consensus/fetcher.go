@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -32,7 +34,8 @@ type fetcher struct {
 	// nextHeight, unless zero, is where the search for the highest certified block continues.
 	nextHeight uint64
 	// asked holds the peers from which a response is accepted, also after their deadline.
-	asked validatorset.Set
+	asked  validatorset.Set
+	window fetchWindow
 	// cursor is the index in peerTable.order of the peer that was asked last.
 	cursor int
 	// isAwaitingResponse reports that this peer has not answered. requestAt is then its deadline.
@@ -129,15 +132,18 @@ func (c *Core) requestBlocks() {
 	}
 	peer := c.selectFetchPeer()
 	targetID := c.highest.id
-	request := &pb.BlockRequest{FirstHeight: c.getFetchHeight(), TargetId: targetID[:]}
+	request := &pb.BlockRequest{FirstHeight: c.getFetchHeight(), TargetId: targetID[:], MaxBytes: f.window.getMaxBytes()}
 	if f.unsuccessfulCount > 0 && request.GetFirstHeight() == c.tree.root.getHeight()+1 {
 		request.RootProof = c.findRootProof()
 	}
 	c.emitEffect(Send{peer, &pb.ConsensusMessage{Body: &pb.ConsensusMessage_BlockRequest{BlockRequest: request}}})
 
-	timeout := c.timers.leader
+	timeout := max(c.timers.leader, f.window.largeBlockTimeout)
 	if c.isCaughtUp() {
 		timeout = c.timers.grace
+	}
+	if !f.asked.Contains(peer) {
+		c.peers.states[peer].askedAt = c.now
 	}
 	f.asked.Add(peer)
 	f.unsuccessfulCount++
@@ -147,12 +153,13 @@ func (c *Core) requestBlocks() {
 
 // selectFetchPeer advances the cursor to the next peer that is connected and not avoided, or else by one.
 // While requests are unsuccessful it skips no connected peer, because an avoided one may be the only holder.
+// Each running peer answers the recovery request, so one that has sent nothing since the start counts as disconnected.
 func (c *Core) selectFetchPeer() int {
 	f, order := &c.fetcher, c.peers.order
 	step := 1
 	for candidate := 1; candidate <= len(order); candidate++ {
 		state := &c.peers.states[order[(f.cursor+candidate)%len(order)]]
-		if !state.isDisconnected && (c.now >= state.avoidedUntil || c.isMissingBlocks() && f.unsuccessfulCount > 2) {
+		if !state.isDisconnected && state.heardAt != 0 && (c.now >= state.avoidedUntil || c.isMissingBlocks() && f.unsuccessfulCount > 2) {
 			step = candidate
 			break
 		}
@@ -169,6 +176,9 @@ func (c *Core) handleBlockResponse(peer int, response *pb.BlockResponse) {
 		return
 	}
 	f.asked.Remove(peer)
+	if blocks := response.GetBlocks(); len(blocks) > 0 && c.isMissingBlocks() {
+		f.window.recordResponse(len(blocks), uint64(proto.Size(response)), c.now-c.peers.states[peer].askedAt, c.timers.leader)
+	}
 	isQueued := c.enqueueBlocks(peer, response)
 	if isQueued || peer == c.peers.order[f.cursor] {
 		f.isAwaitingResponse, f.requestAt = false, c.now+c.config.BlockInterval

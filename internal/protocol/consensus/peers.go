@@ -29,6 +29,8 @@ type peerState struct {
 	ignoredUntil time.Duration
 	// avoidedUntil is the time until which other peers are preferred for block requests.
 	avoidedUntil time.Duration
+	// askedAt is the time of the oldest block request that the peer has not answered.
+	askedAt time.Duration
 	// nextUpdateAt limits the rate of certificate updates to the peer.
 	nextUpdateAt time.Duration
 	// nextResponseAt limits the rate of block responses that bypass SendBlocks.

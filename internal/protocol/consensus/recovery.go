@@ -86,7 +86,7 @@ func (c *Core) InstallSnapshot(now time.Duration, base Base) {
 		c.restoreBlock(node.block)
 	}
 	c.certifyNode(c.highest)
-	c.fetcher = fetcher{cursor: c.fetcher.cursor}
+	c.fetcher = fetcher{cursor: c.fetcher.cursor, window: c.fetcher.window}
 	c.storeWaitingProposals()
 }
 

@@ -40,8 +40,8 @@ func (c *Core) BuildBlockResponse(request *pb.BlockRequest, finalized []*pb.Bloc
 		if node.getHeight() != firstHeight+uint64(len(response.Blocks)) {
 			continue
 		}
-		responseBytes += proto.Size(node.block)
-		if responseBytes > MaxPayloadBytes && len(response.Blocks) > 0 || len(response.Blocks) == maxResponseBlocks {
+		isFull := len(response.Blocks) == maxResponseBlocks || request.GetMaxBytes() != 0 && uint64(responseBytes) >= request.GetMaxBytes()
+		if responseBytes += proto.Size(node.block); isFull || responseBytes > MaxPayloadBytes && len(response.Blocks) > 0 {
 			break
 		}
 		response.Blocks, response.Certificate = append(response.Blocks, node.block), node.certificate

@@ -2,11 +2,16 @@ package evidence
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"testing"
+	"time"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 func TestLargeIncompressibleBundleIsCopiedOnce(t *testing.T) {
@@ -85,4 +90,24 @@ func TestOwnPushesAreLimitedAndPeersCannotPreventThem(t *testing.T) {
 	if pushCount != 32 {
 		t.Errorf("%d pushes of 1 MiB were permitted, expected 32", pushCount)
 	}
+}
+
+// The link carries one shard in 4 s, and shares itself evenly among the six responses, which all arrive after 24 s.
+func TestLargeShardIsRepairedOverASlowLink(t *testing.T) {
+	c, content := newCluster(t, 7), make([]byte, 3<<20)
+	require.Value(rand.NewChaCha8([32]byte{}).Read(content))
+	s := c.nodes[0].pushNewBundle(bundle.Item{Name: "large", Kind: "note", Content: content})
+	root, n := signing.Digest(s.encoded.Encoding.GetShardRoot()), c.nodes[1]
+	delete(n.shards, root)
+	c.intercept = func(_, _ int, message *pb.EvidenceMessage) (time.Duration, bool) {
+		if message.GetPullResponse() != nil {
+			return 24 * time.Second, true
+		}
+		return 0, true
+	}
+	err := errors.New("done was not called")
+	n.RepairShard(makeEntry(s.encoded.Encoding, nil), func(failure error) { err = failure })
+	c.runFor(30 * time.Second)
+	require.NoError(t, err)
+	require.NoError(t, n.coder.VerifyShard(s.encoded.Encoding, n.shards[root], n.index))
 }

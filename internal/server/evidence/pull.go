@@ -85,7 +85,7 @@ func (s *Service) pullShards(encoding codedBundle, ownShard *pb.Shard, sources [
 		}
 		return isNew
 	}
-	p := &pull{Sources: sources, MissingCount: encoding.GetDataShardCount() - len(shards), Timeout: shardPullTimeout}
+	p := &pull{Sources: sources, MissingCount: encoding.GetDataShardCount() - len(shards), Timeout: max(shardPullTimeout, encoding.minPullTimeout)}
 	p.Done = func(isComplete bool) {
 		if isComplete {
 			done(slices.Clone(shards)) // Late responses still append to shards.

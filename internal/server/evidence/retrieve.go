@@ -3,6 +3,7 @@ package evidence
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/governance"
@@ -84,6 +85,8 @@ func (s *Service) getRationaleEncoding(durable *pb.RationaleBundle) codedBundle 
 }
 
 func (s *Service) repairShard(encoding codedBundle, done func(error)) {
+	// On a slow link the hedges reach every peer, and all shards arrive together. A retry would only queue behind them.
+	encoding.minPullTimeout = time.Duration(encoding.GetShardSize(encoding.GetPackedSize())) * time.Duration(len(s.peers)) * (time.Second / minRepairBytesPerSecond)
 	s.startRetrieval(&s.repairs, encoding, done, func(ownShard *pb.Shard, finish func()) {
 		if ownShard != nil {
 			finish()

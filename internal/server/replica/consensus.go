@@ -118,7 +118,7 @@ func addHaltRemedy(cause error) error {
 }
 
 func (r *Replica) sendBlocks(peer int, request *pb.BlockRequest) {
-	r.transfer.ReadBlocks(peer, request.GetFirstHeight(), func(blocks []*pb.Block) {
+	r.transfer.ReadBlocks(peer, request, func(blocks []*pb.Block) {
 		r.config.Network.Send(peer, runloop.LaneBulk, wrapConsensusMessage(r.core.BuildBlockResponse(request, blocks)))
 	})
 }

@@ -49,7 +49,7 @@ func (s *Snapshots) requireConsistency(held []*pb.Checkpoint, download *snapshot
 	default:
 		request := &pb.ProveConsistencyRequest{FirstSize: size, SecondSize: offered.GetLogSize()}
 		var err error
-		s.transfer.fetch(&pb.SyncRequest{Body: &pb.SyncRequest_Consistency{Consistency: request}}, func(response *pb.SyncResponse) bool {
+		s.transfer.fetchUrgently(&pb.SyncRequest{Body: &pb.SyncRequest_Consistency{Consistency: request}}, func(response *pb.SyncResponse) bool {
 			err = verify.VerifyConsistency(own, offered, response.GetConsistency())
 			return err == nil || errors.Is(err, verify.ErrForked)
 		}, func(isProven bool) {

@@ -185,7 +185,7 @@ func (s *Snapshots) fetchParts(download *snapshotDownload) {
 	}
 	request := &pb.SnapshotPartsRequest{SnapshotHeight: height, FirstPart: uint32(len(download.parts))}
 	var restoreErr error
-	s.transfer.fetch(&pb.SyncRequest{Body: &pb.SyncRequest_SnapshotParts{SnapshotParts: request}}, func(response *pb.SyncResponse) bool {
+	s.transfer.fetchUrgently(&pb.SyncRequest{Body: &pb.SyncRequest_SnapshotParts{SnapshotParts: request}}, func(response *pb.SyncResponse) bool {
 		if !download.appendParts(response.GetSnapshotParts()) {
 			return false
 		}

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -36,11 +37,8 @@ type Transfer struct {
 	reads, blockReads *readPacer
 	offers            snapshotOffers
 	responseTimes     responseTimes
-}
-
-type sentRequest struct {
-	peer int
-	done func(*pb.SyncResponse)
+	// acceptedTime is the response time of the latest accepted response.
+	acceptedTime time.Duration
 }
 
 // NewTransfer returns a Transfer without connected peers.
@@ -54,49 +52,13 @@ func (t *Transfer) AddPeer(peer int) { t.connectedPeers.Add(peer) }
 // RemovePeer records that the connection to peer was lost.
 func (t *Transfer) RemovePeer(peer int) { t.connectedPeers.Remove(peer) }
 
-// ReadBlocks reads finalized blocks from firstHeight for peer, then runs done. It does nothing if the peer's previous read has not ended.
-func (t *Transfer) ReadBlocks(peer int, firstHeight uint64, done func([]*pb.Block)) {
+// ReadBlocks reads the finalized blocks that peer requests, then runs done. It does nothing if the peer's previous read has not ended.
+func (t *Transfer) ReadBlocks(peer int, request *pb.BlockRequest, done func([]*pb.Block)) {
 	var blocks []*pb.Block
 	t.blockReads.startRead(peer, func() int {
-		blocks = readBlocks(t.config.Store, firstHeight, maxBlocksPerResponse, ascending)
+		blocks = readBlocks(t.config.Store, request.GetFirstHeight(), maxBlocksPerResponse, int(min(cmp.Or(request.GetMaxBytes(), maxResponseBytes), maxResponseBytes)), ascending)
 		return proto.Size(&pb.BlockResponse{Blocks: blocks})
 	}, func() { done(blocks) })
-}
-
-// fetch sends request to the next peer in turn, so that a slow peer gets only its share.
-// It runs accept on the response outside the loop, then done with whether accept took it.
-func (t *Transfer) fetch(request *pb.SyncRequest, accept func(*pb.SyncResponse) bool, done func(isAccepted bool)) {
-	peer, isFound := t.selectPeer()
-	if !isFound {
-		t.config.Scheduler.RunAfter(failedRequestDelay, func() { done(false) })
-		return
-	}
-	fail := func() {
-		t.failedPeers.Add(peer)
-		t.config.Scheduler.RunAfter(failedRequestDelay, func() { done(false) })
-	}
-	t.requestID++
-	requestID, sentAt := t.requestID, t.config.GetElapsed()
-	t.requests[requestID] = sentRequest{peer: peer, done: func(response *pb.SyncResponse) {
-		isAccepted, responseTime := false, t.config.GetElapsed()-sentAt
-		t.config.Scheduler.RunJob(runloop.PoolDisk, func() { isAccepted = accept(response) }, func() {
-			if isAccepted {
-				t.responseTimes.recordAccepted(responseTime)
-				done(true)
-			} else {
-				fail()
-			}
-		})
-	}}
-	request.RequestId = requestID
-	t.config.Network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_SyncRequest{SyncRequest: request}})
-	t.config.Scheduler.RunAfter(t.responseTimes.getTimeout(t.config.Log.ByzantineCount), func() {
-		if _, isOutstanding := t.requests[requestID]; isOutstanding {
-			delete(t.requests, requestID)
-			t.responseTimes.recordTimeout(overdueRequest{requestID, peer, sentAt})
-			fail()
-		}
-	})
 }
 
 // selectPeer returns the next connected peer that has not failed, if any is connected.
@@ -154,7 +116,7 @@ func (t *Transfer) HandleRequest(peer int, request *pb.SyncRequest, snapshots *S
 			response.Entries, _ = t.config.Store.GetEntryRange(entries.GetFirstIndex(), count, maxResponseBytes, entries.GetLogSize())
 		}
 		if blocks := request.GetBlocks(); blocks != nil {
-			response.Blocks = readBlocks(t.config.Store, blocks.GetLastHeight(), min(blocks.GetCount(), maxBlocksPerResponse), descending)
+			response.Blocks = readBlocks(t.config.Store, blocks.GetLastHeight(), min(blocks.GetCount(), maxBlocksPerResponse), maxResponseBytes, descending)
 		}
 		return proto.Size(response)
 	}
@@ -171,9 +133,9 @@ const (
 )
 
 // readBlocks returns consecutive finalized blocks from height, up to the first that cannot be read.
-func readBlocks(store *storage.Store, height, maxCount uint64, step direction) []*pb.Block {
+func readBlocks(store *storage.Store, height, maxCount uint64, maxBytes int, step direction) []*pb.Block {
 	var blocks []*pb.Block
-	for size := 0; uint64(len(blocks)) < maxCount && size < maxResponseBytes; height += uint64(step) {
+	for size := 0; uint64(len(blocks)) < maxCount && size < maxBytes; height += uint64(step) {
 		block, err := store.GetBlock(height)
 		if err != nil {
 			break

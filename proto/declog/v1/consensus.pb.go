@@ -1070,7 +1070,9 @@ type BlockRequest struct {
 	// The sender's highest certified block, which the peer may hold without knowing that it is certified.
 	TargetId []byte `protobuf:"bytes,2,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
 	// Set after an unsuccessful request. It finalizes the block before first_height, so a peer with another block there detects the fork.
-	RootProof     *QuorumCertificate `protobuf:"bytes,3,opt,name=root_proof,json=rootProof,proto3" json:"root_proof,omitempty"`
+	RootProof *QuorumCertificate `protobuf:"bytes,3,opt,name=root_proof,json=rootProof,proto3" json:"root_proof,omitempty"`
+	// If not 0, the response ends with the block that reaches this size.
+	MaxBytes      uint64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1124,6 +1126,13 @@ func (x *BlockRequest) GetRootProof() *QuorumCertificate {
 		return x.RootProof
 	}
 	return nil
+}
+
+func (x *BlockRequest) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
 }
 
 // BlockResponse holds consecutive blocks, each of which certifies the one before it.
@@ -1427,12 +1436,13 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"is_witness\x18\x04 \x01(\bR\tisWitness\x12 \n" +
 	"\fis_read_only\x18\x05 \x01(\bR\n" +
-	"isReadOnlyJ\x04\b\x06\x10\aR\x10is_epoch_witness\"\x8b\x01\n" +
+	"isReadOnlyJ\x04\b\x06\x10\aR\x10is_epoch_witness\"\xa8\x01\n" +
 	"\fBlockRequest\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1b\n" +
 	"\ttarget_id\x18\x02 \x01(\fR\btargetId\x12;\n" +
 	"\n" +
-	"root_proof\x18\x03 \x01(\v2\x1c.declog.v1.QuorumCertificateR\trootProof\"y\n" +
+	"root_proof\x18\x03 \x01(\v2\x1c.declog.v1.QuorumCertificateR\trootProof\x12\x1b\n" +
+	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"y\n" +
 	"\rBlockResponse\x12(\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x10.declog.v1.BlockR\x06blocks\x12>\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1c.declog.v1.QuorumCertificateR\vcertificate\"\xaa\x01\n" +
