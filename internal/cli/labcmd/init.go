@@ -15,9 +15,8 @@ func NewInitCommand(app *console.Application) *cobra.Command {
 		Use:   "init --dir DIRECTORY --hosts HOST,HOST,...",
 		Short: "Write keys and configuration for validators on separate machines",
 		Long: "Generate keys, calibrate the simulated judges, and write DIRECTORY/nodes/NAME for each validator and DIRECTORY/client.\n" +
-			"Copy each validator's directory to its host and run \"declog node --config node.toml\" there.\n" +
-			"With --judges, the validators use agents. That log is no simulation, and escalates everything until it is calibrated.\n" +
-			"Each of its validators needs \"declog format --config node.toml\" on its host, once, before its first start.",
+			"Copy each validator's directory to its host. There, run \"declog format --config node.toml\" once, and then \"declog node --config node.toml\".\n" +
+			"With --judges, the validators use agents. That log is no simulation, and escalates everything until it is calibrated.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if err := console.CheckValidatorCount("--hosts", len(options.Hosts)); err != nil {
@@ -52,9 +51,7 @@ func NewInitCommand(app *console.Application) *cobra.Command {
 				nodes = append(nodes, map[string]string{"name": deployment.Log.Validators[index].GetName(), "host": host, "directory": directory})
 				app.PrintText("copy %s to %s", directory, host)
 			}
-			if judgesPath != "" {
-				app.PrintText("run 'declog format --config node.toml' on each host, once, before the first start")
-			}
+			app.PrintText("run 'declog format --config node.toml' on each host, once, before the first start")
 			app.PrintText("clients use %s", deployment.GetClientConfigPath())
 			if !app.JSONOutput {
 				return nil

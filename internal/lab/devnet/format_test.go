@@ -1,11 +1,15 @@
 package devnet
 
 import (
+	"context"
 	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
 	"github.com/pilgrim-cloud/declog/internal/store/safety"
@@ -30,4 +34,32 @@ func TestOnlyAClusterWithoutAnyStateOfItsLogIsFormatted(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSimulationThatIsReinstalledFromCopiesBeginsNoLogUnlessFormatted(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	cluster, _ := startTestCluster(ctx, t, 4, require.Value(scenario.Load(errorFreeScenarioPath)))
+	readConfig := func(dataDirectory string) node.Config {
+		return require.Value(node.ReadConfig(filepath.Join(filepath.Dir(dataDirectory), nodeConfigFile)))
+	}
+	restartCluster(t, cluster, func(dataDirectory string) error {
+		config := readConfig(dataDirectory)
+		for _, entry := range require.Value(os.ReadDir(filepath.Dir(dataDirectory))) {
+			if entry.IsDir() {
+				require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(dataDirectory), entry.Name())))
+			}
+		}
+		path := require.Value(config.CreateBlankSafetyFile(require.Value(signing.ReadKeyFile(config.KeyFile))))
+		require.NoError(t, os.WriteFile(path+".copy", nil, 0o600))
+		return os.Rename(path+".copy", path)
+	})
+	waitForUnreadyCause(ctx, t, cluster, "0 validators with a safety file confirm")
+	restartCluster(t, cluster, func(dataDirectory string) error {
+		_, err := node.Format(readConfig(dataDirectory))
+		return err
+	})
+	require.NoError(t, cluster.WaitUntilReady(ctx))
 }

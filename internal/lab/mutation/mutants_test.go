@@ -363,9 +363,9 @@ var mutants = []mutant{
 		"./internal/server/node", "TestRestoredBlankFileGivesNoSecondFirstStart", "the safety file is present",
 	},
 	{
-		"a copied blank file needs the replies of all validators",
-		[]patch{{"internal/protocol/consensus/lostvotes.go", "== c.committee.GetSize()", ">= c.committee.GetQuorumSize()"}},
-		simPackage, "TestCopiedBlankFilesBeginALogOnlyWithAllValidators", "a second history begins",
+		"a copied blank file has no effect",
+		[]patch{{"internal/server/node/blankfile.go", "err == nil && suffix == localSuffix", "err == nil && (true || suffix == localSuffix)"}},
+		"./internal/server/node", "TestRestoredBlankFileGivesNoSecondFirstStart", "the safety file is present: true",
 	},
 	{
 		"the data has the block that the safety file finalizes",

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
@@ -135,25 +133,4 @@ func TestForkIsReportedIfTheFirstHistoryHasChangedTheEpoch(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestCopiedBlankFilesBeginALogOnlyWithAllValidators(t *testing.T) {
-	runWithoutHeal(t, func(s *simulation) {
-		s.createCluster(committee{validatorCount: 4})
-		for _, n := range s.nodes {
-			n.eraseSafetyFile()
-			n.editConfig = func(_ *process, config *replica.Config) { config.MayBeNew = true }
-		}
-		s.startUntilCommit()
-		applyFault(s.nodes, (*node).kill, nil)
-		s.forbidProposals(1)
-		for _, n := range s.nodes[:3] {
-			n.reinstallHost(vfs.NewCrashableMem())
-		}
-		s.runFor(20 * time.Second)
-		require.ErrorContains(t, s.nodes[0].process.replica.GetIngress().CheckCapacity(), "needs all 4 validators")
-		s.nodes[3].start()
-		s.runFor(20 * time.Second)
-		require.ErrorContains(t, s.nodes[0].process.replica.GetIngress().CheckCapacity(), "1 validators with a safety file")
-	})
 }

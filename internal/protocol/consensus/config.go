@@ -12,7 +12,7 @@ import (
 // MaxPayloadBytes bounds the payload of a block.
 const MaxPayloadBytes = 4 << 20
 
-// Config holds the parameters of a Core. All but Self, Signer, HasSingleCore, IsReadOnly, MayBeNew, Nonce and Logger are equal on all replicas.
+// Config holds the parameters of a Core. All but Self, Signer, HasSingleCore, IsReadOnly, Nonce and Logger are equal on all replicas.
 type Config struct {
 	Self      int
 	Committee *signing.Committee
@@ -32,8 +32,6 @@ type Config struct {
 	HasSingleCore bool
 	// IsReadOnly keeps start-up recovery from completing, so the replica signs nothing.
 	IsReadOnly bool
-	// MayBeNew lets an absent safety file count as new once every validator has replied without a certified block.
-	MayBeNew bool
 	// Nonce must be unpredictable and fresh at each start. It proves that recovery replies are not replayed.
 	Nonce  [32]byte
 	Logger *slog.Logger

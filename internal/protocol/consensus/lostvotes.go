@@ -8,14 +8,6 @@ import (
 
 // This file holds the rules for a replica without a safety file.
 
-// confirmFirstStart applies Config.MayBeNew. A quorum of replies would not suffice, because a silent validator may have the log.
-func (c *Core) confirmFirstStart() {
-	r := &c.recovery
-	if c.config.MayBeNew && r.file == fileAbsent && r.replied.Count()+1 == c.committee.GetSize() && c.getCertifiedHeight() == 0 {
-		r.file = fileNew
-	}
-}
-
 // replaceAbsentFile lets the state of a vote for checkpoint create the safety file, if that state covers all forgotten votes.
 // The vote follows the skipped views, which bound those of this epoch. A checkpoint above the certificates
 // of recovery proves that the epoch had not ended, so there are none in a later epoch.

@@ -92,7 +92,6 @@ func (c *Core) InstallSnapshot(now time.Duration, base Base) {
 
 func (c *Core) advanceRecovery() {
 	r := &c.recovery
-	c.confirmFirstStart()
 	if !r.isComplete && decideRecovery(c.getRecoveryFacts()) == maySign {
 		c.completeRecovery()
 	}

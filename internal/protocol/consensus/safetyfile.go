@@ -107,9 +107,6 @@ func (c *Core) CheckRecovery() error {
 			r.minHeight, facts.replyCount+1, c.getCertifiedHeight())
 	case awaitWitnesses:
 		err := fmt.Errorf("%d validators with a safety file confirm epoch %d, expected %d", facts.countWitnesses(), c.committee.Epoch, facts.countRequiredWitnesses())
-		if r.file == fileAbsent && c.config.MayBeNew && c.getCertifiedHeight() == 0 {
-			err = fmt.Errorf("a first start from a copied directory needs all %d validators, of which %d have replied", facts.validatorCount, facts.replyCount+1)
-		}
 		if r.file == fileAbsent {
 			return fmt.Errorf("%w, and %w", ErrNoSafetyFile, err)
 		}

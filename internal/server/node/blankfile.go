@@ -61,14 +61,8 @@ func (c *Config) CreateBlankSafetyFile(key signing.PrivateKey) (string, error) {
 	return path, errors.Join(os.Rename(temporaryPath, path), syncParentDirectory(path))
 }
 
-// ListBlankSafetyFiles returns the valid blank files of key.
-func (c *Config) ListBlankSafetyFiles(key signing.PrivateKey) []string {
-	originals, _ := c.findBlankSafetyFiles(key)
-	return originals
-}
-
-// findBlankSafetyFiles also searches the default watermark directory, because the generation of a key reads no configuration.
-func (c *Config) findBlankSafetyFiles(key signing.PrivateKey) (originals, copies []string) {
+// ListBlankSafetyFiles returns the valid blank files of key. It also searches the default watermark directory, because the generation of a key reads no configuration.
+func (c *Config) ListBlankSafetyFiles(key signing.PrivateKey) (originals []string) {
 	for _, directory := range slices.Compact([]string{c.GetWatermarkDirectory(), getDefaultWatermarkDirectory(c.KeyFile)}) {
 		files, _ := os.ReadDir(directory) // Without a blank file, the validator waits for its peers.
 		for _, file := range files {
@@ -79,12 +73,10 @@ func (c *Config) findBlankSafetyFiles(key signing.PrivateKey) (originals, copies
 			path := filepath.Join(directory, file.Name())
 			if localSuffix, err := computeLocalSuffix(path); err == nil && suffix == localSuffix {
 				originals = append(originals, path)
-			} else {
-				copies = append(copies, path)
 			}
 		}
 	}
-	return originals, copies
+	return originals
 }
 
 // takeBlankSafetyFile reports whether it has durably deleted a blank file. One that remains would also apply after the loss of the host.

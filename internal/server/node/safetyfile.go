@@ -35,7 +35,6 @@ func (n *node) openQueuedSafetyFile(ctx context.Context, dataState *pb.SafetySta
 	file := queuedSafetyFile{runOperation: func(operation func() error) error { return n.watermarkQueue.runOperation(ctx, operation) }}
 	err := file.runOperation(func() (err error) {
 		file.File, err = n.openSafetyFile(dataState)
-		file.mayBeNew = n.mayBeNew(dataState)
 		return err
 	})
 	if err != nil {
@@ -64,14 +63,6 @@ func (n *node) openSafetyFile(dataState *pb.SafetyState) (*safety.File, error) {
 	return file, nil
 }
 
-// mayBeNew reports that the validator of a simulation log has only a copy of its blank safety file, as after init.
-// The copy does not show whether this is its first start.
-func (n *node) mayBeNew(dataState *pb.SafetyState) bool {
-	_, copies := n.config.findBlankSafetyFiles(n.key)
-	location := n.config.LocateSafetyFile(n.fileSystem, n.log.ID, n.record.GetName())
-	return n.log.Genesis.GetSimulation() && len(copies) > 0 && location.IsEmpty() && !hasVoted(dataState)
-}
-
 // hasVoted reports whether the owner of state has completed a recovery, after which it may have signed.
 func hasVoted(state *pb.SafetyState) bool { return state.GetVotedView().GetRound() > 0 }
 
@@ -79,7 +70,6 @@ func hasVoted(state *pb.SafetyState) bool { return state.GetVotedView().GetRound
 type queuedSafetyFile struct {
 	*safety.File
 	runOperation func(func() error) error
-	mayBeNew     bool
 }
 
 func (f queuedSafetyFile) Save(state *pb.SafetyState) error {

@@ -98,7 +98,7 @@ func (n *node) runSession(ctx context.Context) error {
 	config := replica.Config{
 		Log: n.log, Self: n.self, Signer: n.key, Store: store, Recovered: recovered, Logger: n.logger,
 		Bucket: bucket, ArchiveOptions: n.config.Archive.getOptions(),
-		SafetyFile: safetyFile, MayBeNew: safetyFile.mayBeNew, WatermarkMemory: n.watermarkMemory, IsReadOnly: n.config.IsReadOnly,
+		SafetyFile: safetyFile, WatermarkMemory: n.watermarkMemory, IsReadOnly: n.config.IsReadOnly,
 		Scheduler: loop, Network: blockstream.WrapNetwork(peerTransport), CoreCount: runtime.GOMAXPROCS(0), HasSingleCore: runtime.GOMAXPROCS(0) == 1,
 		GetRoundTrip: peerTransport.GetRoundTrip,
 		Fail: func(err error) {

@@ -39,8 +39,6 @@ type Config struct {
 	Bucket archive.Bucket
 	// SafetyFile may be nil only if IsReadOnly.
 	SafetyFile SafetyFile
-	// MayBeNew is consensus.Config.MayBeNew.
-	MayBeNew bool
 	// WatermarkMemory, if not nil, is shared by the successive replicas of one process.
 	WatermarkMemory *WatermarkMemory
 	// IsReadOnly makes the replica sign nothing, and serve the history that it and its peers have, however old.
@@ -186,7 +184,7 @@ func Start(config Config) (*Replica, error) {
 	r.core = consensus.New(consensus.Config{
 		Self: config.Self, Committee: config.Log.Committee, Signer: config.Signer, Leaders: config.Log.Leaders, ByzantineCount: config.Log.ByzantineCount,
 		BlockInterval: r.environment.GetBlockInterval(), LeaderTimeout: r.environment.GetLeaderTimeout(), HasSingleCore: config.HasSingleCore,
-		SnapshotInterval: config.Log.Parameters.GetSnapshotIntervalBlocks(), IsReadOnly: config.IsReadOnly, MayBeNew: config.MayBeNew,
+		SnapshotInterval: config.Log.Parameters.GetSnapshotIntervalBlocks(), IsReadOnly: config.IsReadOnly,
 		Nonce: config.Nonce, Logger: config.Logger,
 	}, r.finalized.GetBase())
 	r.restoreSafetyFile()
