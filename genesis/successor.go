@@ -23,7 +23,7 @@ func (l *Log) BuildSuccessor(configuration *pb.Configuration, checkpoint *pb.Che
 	configuration.Profiles = slices.DeleteFunc(configuration.Profiles, func(profile *pb.Profile) bool { return profile.GetExpiresAtMs() <= createdAtMs })
 	return &pb.Genesis{
 		Version: signing.FormatVersion, Name: l.Genesis.GetName(), CreatedAtMs: createdAtMs, Simulation: l.Genesis.GetSimulation(), Configuration: configuration,
-		Predecessor: &pb.Predecessor{LogId: l.ID[:], LogSize: checkpoint.GetLogSize(), LogRoot: checkpoint.GetLogRoot()},
+		ProvesWaivers: true, Predecessor: &pb.Predecessor{LogId: l.ID[:], LogSize: checkpoint.GetLogSize(), LogRoot: checkpoint.GetLogRoot()},
 	}
 }
 

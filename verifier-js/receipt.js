@@ -9,6 +9,7 @@ import {buildProposalMessage} from './proposal.js';
 import {decodeMessage, encodeMessage} from './protobuf.js';
 import {verifyResolution} from './resolution.js';
 import {applyCommitRule, findValidVoters} from './rule.js';
+import {verifyWaiver} from './waiver.js';
 
 /** @import {Message} from './protobuf.js' */
 
@@ -158,6 +159,7 @@ export function verifyClaimAnswer(genesisJSON, receiptJSON, knownEpochsJSON, cla
  * @param {unknown} receiptJSON
  * @param {unknown[]} knownEpochsJSON the longest member "epochs" of any receipt that was verified before. If it shows
  *   that the signers of the checkpoint have retired, the receipt authorizes nothing, and executeByMs is 0.
+ *   The same holds for a commit of an earlier release that names a waived lineage without the operators' signatures.
  */
 export function verifyReceipt(genesisJSON, receiptJSON, knownEpochsJSON = []) {
   const {genesis, certificate, logId, configuration, isRetired} = openReceipt(genesisJSON, receiptJSON, knownEpochsJSON);
@@ -172,6 +174,7 @@ export function verifyReceipt(genesisJSON, receiptJSON, knownEpochsJSON = []) {
     verifyProposal(logId, configuration.clients, entry.decision.signed_proposal);
     verifyOutcome(configuration, certificate);
   }
+  const hasUnprovenWaiver = !resolution && !verifyWaiver(genesis, logId, configuration, entry);
   return {
     index: Number(entry.index),
     outcome: resolution ? `resolved_${resolution.approved ? 'approved' : 'denied'}` : String(entry.decision.outcome).replace('OUTCOME_', '').toLowerCase(),
@@ -180,6 +183,6 @@ export function verifyReceipt(genesisJSON, receiptJSON, knownEpochsJSON = []) {
     /** @type {{action: string, resource: string, content: string}} */
     change: proposal.change,
     simulation: Boolean(genesis.simulation),
-    executeByMs: isRetired ? 0 : Number(entry.ledger_time_ms + configuration.parameters.execution_window_ms),
+    executeByMs: isRetired || hasUnprovenWaiver ? 0 : Number(entry.ledger_time_ms + configuration.parameters.execution_window_ms),
   };
 }

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,7 +36,7 @@ func (v *Verifier) verifyEntryUnder(log *genesis.Log, entry *pb.Entry) (decision
 		decision, err = v.verifyGovernance(log, entry)
 	default:
 		if decision, err = decodeDecision(log, entry); err == nil {
-			err = verifyOutcome(decision)
+			err = cmp.Or(verifyOutcome(decision), verifyWaiver(decision))
 		}
 	}
 	if err != nil {

@@ -75,6 +75,9 @@ func (s *vectorSet) addVector(name string, receipt *pb.Certificate) {
 			"change":     map[string]string{"action": change.GetAction(), "resource": change.GetResource(), "content": change.GetContent()},
 			"simulation": decision.IsSimulation, "executeByMs": decision.GetExecuteBy().UnixMilli(),
 		}
+		if decision.checkWaiverIsPresent() != nil {
+			expected["executeByMs"] = 0
+		}
 		if resolution := decision.GetAction().GetResolution(); resolution != nil {
 			expected["escalationIndex"] = resolution.GetEscalationIndex()
 		}
@@ -530,4 +533,17 @@ func TestJavaScriptRefusesAResponseOfTooManyElements(t *testing.T) {
 	if err != nil {
 		t.Errorf("%v: %s", err, output)
 	}
+}
+
+func TestJavaScriptAgreesOnWaivers(t *testing.T) {
+	t.Parallel()
+	checkWaiverReceipts(t, func(t *testing.T, b *builder, entries map[string]*pb.Entry) {
+		s := newVectorSet(t, b.Fixture)
+		for name, entry := range entries {
+			s.addVector(name, b.certifyEntry(entry))
+		}
+		if b.Log.Genesis.GetProvesWaivers() {
+			s.addMutations(b, b.Log, entries["signed"])
+		}
+	})
 }

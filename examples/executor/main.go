@@ -122,7 +122,7 @@ func (e *executor) applyDecision(ctx context.Context, cluster *client.Client, de
 	case errors.Is(err, verify.ErrNotCommitted):
 		return false, nil
 	case errors.Is(err, verify.ErrExpired), errors.Is(err, verify.ErrResolution), errors.Is(err, verify.ErrClaimed), errors.Is(err, verify.ErrWithdrawn),
-		errors.Is(err, verify.ErrPartialPlan), errors.Is(err, verify.ErrRestricted), errors.Is(err, verify.ErrConflict):
+		errors.Is(err, verify.ErrPartialPlan), errors.Is(err, verify.ErrUnprovenWaiver), errors.Is(err, verify.ErrRestricted), errors.Is(err, verify.ErrConflict):
 		slog.Warn("change is not applied", "index", decision.Index, "reason", err)
 		return false, nil
 	case errors.Is(err, verify.ErrFutureDated):

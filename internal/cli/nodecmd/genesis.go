@@ -140,7 +140,7 @@ func (f *genesisFlags) assembleGenesis(memberPaths []string) (*genesis.Log, erro
 		configuration.Policies = append(configuration.Policies, source)
 	}
 	return genesis.New(&pb.Genesis{
-		Version: signing.FormatVersion, Name: f.name, CreatedAtMs: time.Now().UnixMilli(), Configuration: configuration,
+		Version: signing.FormatVersion, Name: f.name, CreatedAtMs: time.Now().UnixMilli(), Configuration: configuration, ProvesWaivers: true,
 	}, signing.Ed25519Verifier{})
 }
 

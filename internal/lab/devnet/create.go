@@ -175,7 +175,7 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 	}
 	return &pb.Genesis{
 		Version: signing.FormatVersion, Name: "declog-simulation", CreatedAtMs: time.Now().UnixMilli(),
-		Simulation: true, Configuration: configuration,
+		Simulation: true, Configuration: configuration, ProvesWaivers: true,
 	}, keys, nil
 }
 

@@ -46,6 +46,8 @@ type validatorClock struct {
 // domain holds the clock and the timers of one domain's available proposals.
 type domain struct {
 	*genesis.Domain
+	// log is the configuration that has the domain.
+	log *genesis.Log
 	// Rule is the result of selectCommitRules.
 	Rule *policy.Rule
 	// maxWeight is that of the heaviest validator.
@@ -60,8 +62,8 @@ type domain struct {
 	canaries linkedList[proposal]
 }
 
-func newDomain(source *genesis.Domain) *domain {
-	d := &domain{Domain: source}
+func newDomain(log *genesis.Log, source *genesis.Domain) *domain {
+	d := &domain{Domain: source, log: log}
 	d.isResourceAttested, d.isContentAttested = source.Policy.FindAttestedFields()
 	if source.Rule != nil {
 		d.maxWeight = source.Rule.GetMaxValidatorWeight()

@@ -106,6 +106,9 @@ func (l *Ledger) buildDecision(p *proposal, result policy.Result) *pb.Entry {
 		if waived := l.findWaivedLineage(p.domain); !p.isObservation() && (p.domain.Rule.HasLineage(waived) || !l.getRules().ValidatesWaivers) {
 			decision.WaivedLineage = waived
 		}
+		if decision.GetWaivedLineage() != "" && decision.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED {
+			decision.Waiver = l.outage.waiverProof.record
+		}
 		decision.Votes.EndorsedBy, decision.Votes.RejectedBy = encodeSet(&p.votes.endorsedBy), encodeSet(&p.votes.rejectedBy)
 		for _, row := range p.votes.abstentions {
 			decision.Votes.Abstentions = append(decision.Votes.Abstentions,
@@ -145,6 +148,9 @@ func writeDecisionEntry(w *wire.Writer, entry *pb.Entry, p *proposal) {
 	w.WriteBytes(15, decision.GetEvidenceSummary())
 	if decision.RestrictionIndex != nil { // An optional field is written even if it is 0.
 		w.Encoded = protowire.AppendVarint(protowire.AppendTag(w.Encoded, 16, protowire.VarintType), decision.GetRestrictionIndex())
+	}
+	if decision.GetWaiver() != nil {
+		w.WriteBytes(17, signing.Marshal(decision.GetWaiver()))
 	}
 	w.WriteUint64(30, protowire.EncodeBool(decision.GetRaisedMinimums()))
 	w.WriteUint64(40, uint64(decision.GetCanaryOutcome()))

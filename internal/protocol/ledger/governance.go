@@ -67,7 +67,7 @@ func (l *Ledger) findConfiguration(sequence uint64) *configuration {
 func (l *Ledger) addConfiguration(log *genesis.Log) {
 	l.log, l.current = log, &configuration{Log: log}
 	for _, source := range log.ListDomains() {
-		l.current.domains = append(l.current.domains, newDomain(source))
+		l.current.domains = append(l.current.domains, newDomain(log, source))
 	}
 	l.configurations, l.domains = append(l.configurations, l.current), append(l.domains, l.current.domains...)
 	l.selectCommitRules()
@@ -185,7 +185,7 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 	l.appendGovernance(entry, signing.HashAction(signed.GetAction()), keyID)
 	label, waiver := signed.GetAction().GetLabel(), signed.GetAction().GetWaiver()
 	if waiver != nil {
-		l.setWaiver(waiver)
+		l.setWaiver(record)
 	}
 	if signed.GetAction().GetResolution().GetApproved() && l.getRules().ValidatesClaims {
 		l.trackApprovedEvidence(signed.GetReceipt().GetEntry())

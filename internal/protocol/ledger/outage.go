@@ -32,6 +32,7 @@ type outageState struct {
 	// expiredWaiver holds it from its expiry by ledger time, which a correction may undo, until waiverEndMs by the steady clock.
 	expiredWaiver *pb.Waiver
 	waiverEndMs   int64
+	waiverProof   waiverProof
 
 	// budget is empty from version 4 on.
 	budget   waiverBudget
@@ -54,7 +55,8 @@ func (l *Ledger) hasOperatorsWaiver() bool {
 
 func (l *Ledger) isCoveredByOperators(d *domain) bool {
 	domains := l.outage.waiver.GetDomains()
-	return l.hasOperatorsWaiver() && (len(domains) == 0 || slices.Contains(domains, d.Name))
+	return l.hasOperatorsWaiver() && (len(domains) == 0 || slices.Contains(domains, d.Name)) &&
+		(!l.provesWaivers() || l.outage.waiver.GetExpiresAtMs() > l.timeMs && l.outage.waiverProof.isSignedUnder(d.log))
 }
 
 // listAwaitedLineages returns the lineages whose minimum in the domain, which may be nil, is out of reach and not waived.
@@ -129,8 +131,12 @@ func (l *Ledger) updateOutages(elapsedMs int64) {
 	}
 }
 
-func (l *Ledger) setWaiver(waiver *pb.Waiver) {
-	l.outage.waiver, l.outage.expiredWaiver, l.outage.waiverEndMs = waiver, nil, 0
+// setWaiver takes the content of a waiver's entry, or nil.
+func (l *Ledger) setWaiver(record *pb.Governance) {
+	l.outage.waiver, l.outage.expiredWaiver, l.outage.waiverEndMs, l.outage.waiverProof = record.GetAction().GetWaiver(), nil, 0, waiverProof{}
+	if l.provesWaivers() {
+		l.outage.waiverProof = newWaiverProof(record)
+	}
 	l.markVotingChanged()
 }
 
@@ -148,7 +154,7 @@ func (l *Ledger) updateWaiver() {
 		hasEnded = l.steadyMs >= o.waiverEndMs
 	}
 	switch {
-	case hasEnded || waiver.GetLineage() == "":
+	case hasEnded || waiver.GetLineage() == "" || l.provesWaivers() && !o.waiverProof.isSignedUnder(l.log):
 		l.setWaiver(nil)
 	case remainingMs > 0 != (o.waiver != nil):
 		o.waiver, o.expiredWaiver = o.expiredWaiver, o.waiver
@@ -207,7 +213,7 @@ func isMinimumAtRisk(lineage policy.Lineage, unusableWeight, minimum uint64) boo
 func (o *outageState) buildState() *pb.OutageState {
 	state := &pb.OutageState{Outages: o.logged, Waiver: o.waiver, Usage: o.budget.buildState(), BlockingScores: o.blocking.BuildState()}
 	state.ExpiredWaiver, state.WaiverEndSteadyClockMs, state.LastUnusableHeights = o.expiredWaiver, o.waiverEndMs, slices.Clone(o.lastUnusableHeights)
-	state.StaleUnusableValidators = o.stale.Encode()
+	state.StaleUnusableValidators, state.WaiverRecord = o.stale.Encode(), o.waiverProof.encodeRecord()
 	for validator, report := range o.reports {
 		if !report.IsEmpty() {
 			state.Reports = append(state.Reports, &pb.OutageReport{Validator: uint32(validator), UnusableValidators: report.Encode()})
@@ -221,6 +227,10 @@ func (l *Ledger) restoreOutages(state *pb.OutageState) error {
 	o := &l.outage
 	o.logged, o.waiver, o.budget, o.blocking = state.GetOutages(), state.GetWaiver(), restoreWaiverBudget(state.GetUsage()), drift.RestoreScores(state.GetBlockingScores())
 	o.expiredWaiver, o.waiverEndMs, o.lastUnusableHeights = state.GetExpiredWaiver(), state.GetWaiverEndSteadyClockMs(), state.GetLastUnusableHeights()
+	var err error
+	if o.waiverProof, err = decodeWaiverProof(state.GetWaiverRecord()); err != nil {
+		return fmt.Errorf("waiver_record: %w", err)
+	}
 	bitmaps := &bitmapDecoder{validatorCount: len(o.reports)}
 	for _, report := range state.GetReports() {
 		if int(report.GetValidator()) >= len(o.reports) {

@@ -43,6 +43,8 @@ type Rules struct {
 
 	// HasOnlySignedWaivers ignores continue_in_outage, so that only operators waive a lineage.
 	HasOnlySignedWaivers bool
+	// ProvesWaivers puts the signed waiver into each commit that names it, and applies none that the commit's operators have not signed.
+	ProvesWaivers bool
 
 	// RequiresRecoveryReports keeps a validator unusable, also in the next epoch, until the reports that omit it rule out a quorum.
 	RequiresRecoveryReports bool
@@ -139,6 +141,7 @@ func buildRules(version int) Rules {
 		HoldsBySteadyClock: version >= 5,
 
 		HasOnlySignedWaivers: version >= 4,
+		ProvesWaivers:        version >= 5,
 
 		RequiresRecoveryReports:  version >= 4,
 		RequiresFailureNotices:   version >= 4,

@@ -95,7 +95,9 @@ type Genesis struct {
 	Simulation    bool           `protobuf:"varint,4,opt,name=simulation,proto3" json:"simulation,omitempty"`
 	Configuration *Configuration `protobuf:"bytes,5,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	// Present in a successor log, whose domains start suspended.
-	Predecessor   *Predecessor `protobuf:"bytes,6,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	Predecessor *Predecessor `protobuf:"bytes,6,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	// Set in a log that began with version 5, in which a commit with waived_lineage is invalid without its waiver.
+	ProvesWaivers bool `protobuf:"varint,7,opt,name=proves_waivers,json=provesWaivers,proto3" json:"proves_waivers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,13 @@ func (x *Genesis) GetPredecessor() *Predecessor {
 		return x.Predecessor
 	}
 	return nil
+}
+
+func (x *Genesis) GetProvesWaivers() bool {
+	if x != nil {
+		return x.ProvesWaivers
+	}
+	return false
 }
 
 // Predecessor names a log that lost entries, and its latest known checkpoint.
@@ -2114,7 +2123,7 @@ var File_declog_v1_genesis_proto protoreflect.FileDescriptor
 
 const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
-	"\x17declog/v1/genesis.proto\x12\tdeclog.v1\x1a\x19declog/v1/exemption.proto\x1a\x18declog/v1/reviewer.proto\"\xf5\x01\n" +
+	"\x17declog/v1/genesis.proto\x12\tdeclog.v1\x1a\x19declog/v1/exemption.proto\x1a\x18declog/v1/reviewer.proto\"\x9c\x02\n" +
 	"\aGenesis\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\"\n" +
@@ -2123,7 +2132,8 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"simulation\x18\x04 \x01(\bR\n" +
 	"simulation\x12>\n" +
 	"\rconfiguration\x18\x05 \x01(\v2\x18.declog.v1.ConfigurationR\rconfiguration\x128\n" +
-	"\vpredecessor\x18\x06 \x01(\v2\x16.declog.v1.PredecessorR\vpredecessor\"\x99\x01\n" +
+	"\vpredecessor\x18\x06 \x01(\v2\x16.declog.v1.PredecessorR\vpredecessor\x12%\n" +
+	"\x0eproves_waivers\x18\a \x01(\bR\rprovesWaivers\"\x99\x01\n" +
 	"\vPredecessor\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x19\n" +

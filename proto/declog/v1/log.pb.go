@@ -1249,6 +1249,8 @@ type Decision struct {
 	EvidenceSummary []byte `protobuf:"bytes,15,opt,name=evidence_summary,json=evidenceSummary,proto3" json:"evidence_summary,omitempty"`
 	// With ESCALATION_REASON_RESTRICTED, the index of the entry that placed the restriction.
 	RestrictionIndex *uint64 `protobuf:"varint,16,opt,name=restriction_index,json=restrictionIndex,proto3,oneof" json:"restriction_index,omitempty"`
+	// Since version 5, in a commit with waived_lineage: the waiver, signed by the operators of the entry's configuration.
+	Waiver *Governance `protobuf:"bytes,17,opt,name=waiver,proto3" json:"waiver,omitempty"`
 	// Set in an entry with votes if its block, of version 5 or later, applied a higher lineage minimum than the profile states.
 	RaisedMinimums bool `protobuf:"varint,30,opt,name=raised_minimums,json=raisedMinimums,proto3" json:"raised_minimums,omitempty"`
 	// With OUTCOME_CANARY, the outcome that a real proposal would have had.
@@ -1397,6 +1399,13 @@ func (x *Decision) GetRestrictionIndex() uint64 {
 		return *x.RestrictionIndex
 	}
 	return 0
+}
+
+func (x *Decision) GetWaiver() *Governance {
+	if x != nil {
+		return x.Waiver
+	}
+	return nil
 }
 
 func (x *Decision) GetRaisedMinimums() bool {
@@ -1888,7 +1897,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"governance\x18\a \x01(\v2\x15.declog.v1.GovernanceR\n" +
 	"governance\x12G\n" +
 	"\rconfiguration\x18\b \x01(\v2!.declog.v1.ConfigurationReferenceR\rconfiguration\x12,\n" +
-	"\x05claim\x18( \x01(\v2\x16.declog.v1.ClaimRecordR\x05claim\"\x96\x06\n" +
+	"\x05claim\x18( \x01(\v2\x16.declog.v1.ClaimRecordR\x05claim\"\xc5\x06\n" +
 	"\bDecision\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.declog.v1.OutcomeR\aoutcome\x12H\n" +
@@ -1907,7 +1916,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x05panel\x18\r \x01(\rR\x05panel\x12%\n" +
 	"\x0ewaived_lineage\x18\x0e \x01(\tR\rwaivedLineage\x12)\n" +
 	"\x10evidence_summary\x18\x0f \x01(\fR\x0fevidenceSummary\x120\n" +
-	"\x11restriction_index\x18\x10 \x01(\x04H\x00R\x10restrictionIndex\x88\x01\x01\x12'\n" +
+	"\x11restriction_index\x18\x10 \x01(\x04H\x00R\x10restrictionIndex\x88\x01\x01\x12-\n" +
+	"\x06waiver\x18\x11 \x01(\v2\x15.declog.v1.GovernanceR\x06waiver\x12'\n" +
 	"\x0fraised_minimums\x18\x1e \x01(\bR\x0eraisedMinimums\x129\n" +
 	"\x0ecanary_outcome\x18( \x01(\x0e2\x12.declog.v1.OutcomeR\rcanaryOutcomeB\x14\n" +
 	"\x12_restriction_index\"\xbf\x01\n" +
@@ -2065,26 +2075,27 @@ var file_declog_v1_log_proto_depIdxs = []int32{
 	1,  // 19: declog.v1.Decision.escalation_reason:type_name -> declog.v1.EscalationReason
 	29, // 20: declog.v1.Decision.encoding:type_name -> declog.v1.Encoding
 	16, // 21: declog.v1.Decision.votes:type_name -> declog.v1.VoteTable
-	0,  // 22: declog.v1.Decision.canary_outcome:type_name -> declog.v1.Outcome
-	17, // 23: declog.v1.VoteTable.abstentions:type_name -> declog.v1.AbstentionRow
-	18, // 24: declog.v1.VoteTable.citations:type_name -> declog.v1.CitationRow
-	30, // 25: declog.v1.AbstentionRow.reason:type_name -> declog.v1.AbstentionReason
-	31, // 26: declog.v1.CitationRow.verdict:type_name -> declog.v1.Verdict
-	32, // 27: declog.v1.CitationRow.citation:type_name -> declog.v1.Citation
-	14, // 28: declog.v1.Certificate.entry:type_name -> declog.v1.Entry
-	10, // 29: declog.v1.Certificate.checkpoint:type_name -> declog.v1.QuorumCertificate
-	33, // 30: declog.v1.Certificate.profile:type_name -> declog.v1.Profile
-	34, // 31: declog.v1.Certificate.evidence:type_name -> declog.v1.Evidence
-	20, // 32: declog.v1.Certificate.ballots:type_name -> declog.v1.BallotProof
-	21, // 33: declog.v1.Certificate.attempts:type_name -> declog.v1.Attempt
-	35, // 34: declog.v1.Certificate.configuration:type_name -> declog.v1.ConfigurationExcerpt
-	11, // 35: declog.v1.Certificate.epochs:type_name -> declog.v1.EpochProof
-	5,  // 36: declog.v1.BallotProof.ballot:type_name -> declog.v1.SignedBallot
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	25, // 22: declog.v1.Decision.waiver:type_name -> declog.v1.Governance
+	0,  // 23: declog.v1.Decision.canary_outcome:type_name -> declog.v1.Outcome
+	17, // 24: declog.v1.VoteTable.abstentions:type_name -> declog.v1.AbstentionRow
+	18, // 25: declog.v1.VoteTable.citations:type_name -> declog.v1.CitationRow
+	30, // 26: declog.v1.AbstentionRow.reason:type_name -> declog.v1.AbstentionReason
+	31, // 27: declog.v1.CitationRow.verdict:type_name -> declog.v1.Verdict
+	32, // 28: declog.v1.CitationRow.citation:type_name -> declog.v1.Citation
+	14, // 29: declog.v1.Certificate.entry:type_name -> declog.v1.Entry
+	10, // 30: declog.v1.Certificate.checkpoint:type_name -> declog.v1.QuorumCertificate
+	33, // 31: declog.v1.Certificate.profile:type_name -> declog.v1.Profile
+	34, // 32: declog.v1.Certificate.evidence:type_name -> declog.v1.Evidence
+	20, // 33: declog.v1.Certificate.ballots:type_name -> declog.v1.BallotProof
+	21, // 34: declog.v1.Certificate.attempts:type_name -> declog.v1.Attempt
+	35, // 35: declog.v1.Certificate.configuration:type_name -> declog.v1.ConfigurationExcerpt
+	11, // 36: declog.v1.Certificate.epochs:type_name -> declog.v1.EpochProof
+	5,  // 37: declog.v1.BallotProof.ballot:type_name -> declog.v1.SignedBallot
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_log_proto_init() }

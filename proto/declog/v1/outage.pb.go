@@ -267,8 +267,10 @@ type OutageState struct {
 	LastUnusableHeights []uint64 `protobuf:"varint,22,rep,packed,name=last_unusable_heights,json=lastUnusableHeights,proto3" json:"last_unusable_heights,omitempty"`
 	// Since version 3: bitmap of the unusable validators that no ordering quorum of fresh reports names.
 	StaleUnusableValidators []byte `protobuf:"bytes,23,opt,name=stale_unusable_validators,json=staleUnusableValidators,proto3" json:"stale_unusable_validators,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Since version 5: the encoded Governance of the entry of waiver or expired_waiver.
+	WaiverRecord  []byte `protobuf:"bytes,24,opt,name=waiver_record,json=waiverRecord,proto3" json:"waiver_record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutageState) Reset() {
@@ -360,6 +362,13 @@ func (x *OutageState) GetLastUnusableHeights() []uint64 {
 func (x *OutageState) GetStaleUnusableValidators() []byte {
 	if x != nil {
 		return x.StaleUnusableValidators
+	}
+	return nil
+}
+
+func (x *OutageState) GetWaiverRecord() []byte {
+	if x != nil {
+		return x.WaiverRecord
 	}
 	return nil
 }
@@ -636,7 +645,7 @@ const file_declog_v1_outage_proto_rawDesc = "" +
 	"\x06waiver\x18\x02 \x01(\v2\x11.declog.v1.WaiverR\x06waiver\x12/\n" +
 	"\x13unusable_validators\x18\x04 \x03(\tR\x12unusableValidators\x12+\n" +
 	"\x11blocking_lineages\x18\x05 \x03(\tR\x10blockingLineages\x12'\n" +
-	"\x0fwaiting_domains\x18\x06 \x03(\tR\x0ewaitingDomainsJ\x04\b\x03\x10\x04R\x1dremaining_automatic_waiver_ms\"\xee\x03\n" +
+	"\x0fwaiting_domains\x18\x06 \x03(\tR\x0ewaitingDomainsJ\x04\b\x03\x10\x04R\x1dremaining_automatic_waiver_ms\"\x93\x04\n" +
 	"\vOutageState\x12+\n" +
 	"\aoutages\x18\x01 \x03(\v2\x11.declog.v1.OutageR\aoutages\x12)\n" +
 	"\x06waiver\x18\x02 \x01(\v2\x11.declog.v1.WaiverR\x06waiver\x121\n" +
@@ -646,7 +655,8 @@ const file_declog_v1_outage_proto_rawDesc = "" +
 	"\x0eexpired_waiver\x18\x14 \x01(\v2\x11.declog.v1.WaiverR\rexpiredWaiver\x12:\n" +
 	"\x1awaiver_end_steady_clock_ms\x18\x15 \x01(\x03R\x16waiverEndSteadyClockMs\x122\n" +
 	"\x15last_unusable_heights\x18\x16 \x03(\x04R\x13lastUnusableHeights\x12:\n" +
-	"\x19stale_unusable_validators\x18\x17 \x01(\fR\x17staleUnusableValidators\"]\n" +
+	"\x19stale_unusable_validators\x18\x17 \x01(\fR\x17staleUnusableValidators\x12#\n" +
+	"\rwaiver_record\x18\x18 \x01(\fR\fwaiverRecord\"]\n" +
 	"\fOutageReport\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\rR\tvalidator\x12/\n" +
 	"\x13unusable_validators\x18\x02 \x01(\fR\x12unusableValidators\"`\n" +
