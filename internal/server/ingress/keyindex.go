@@ -61,7 +61,7 @@ func (k *KeyIndex) findProposal(proposalID signing.Digest) (*uint64, error) {
 		return &index, nil
 	case !errors.Is(err, storage.ErrNotFound):
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
-	case hadGap || hasGap:
+	case hadGap, hasGap:
 		return nil, errRestoringEntries
 	}
 	return nil, nil
