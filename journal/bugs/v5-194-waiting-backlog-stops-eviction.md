@@ -18,7 +18,14 @@ If the copies exceed the budget, the settler tries each later settlement that is
 
 `TestUndecidedBacklogDoesNotStopEviction`. Its first version failed with the fix too, because its judges answered before the window was 3/4 full. `TestBacklogKeepsTheDiskWithinTheHotWindow` is the twin.
 
-## What remains
+## A backlog that does not fit twice
 
-By reading, not by a test: the copies must still fit below 15/16 of the window, and eviction starts at 3/4. So pending shards of more than about 3/16 of the window can still stop eviction until they are decided, and with it the other domains.
-Copying them regardless was V5-113, which was worse: the disks filled up, and no validator started again. This stall loses nothing, and ends with the decisions.
+The copies had to fit below 15/16 of the window, and eviction starts at 3/4. So pending shards of over about 3/16 of the window still stopped eviction. The simulator confirmed that with 3/8.
+
+**Fix.** Once eviction is due, the oldest partition alone may be copied even if it is all pending, provided that a quarter of the window is not pending and the files stay within 17/16. It is then evicted, and the next one follows. The backlog so moves behind the decided history, as in the cleaner of a log-structured file system, and needs room for one partition only.
+Copying regardless was V5-113, which filled the disks. Its tests pass unchanged.
+
+**Test.** `TestLargeUndecidedBacklogDoesNotStopEviction`, which also checks the disk.
+
+**Cost.** Such a backlog is written again once per pass, at most three times the decided data, and admission pauses while a step awaits its seal.
+Pending shards of over 5/8 of the window fill it, and the other domains then wait. By reading, so does a burst that puts over 5/16 of the window between two snapshots, because a partition ends only at one.

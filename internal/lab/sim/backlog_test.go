@@ -51,29 +51,48 @@ func TestBacklogKeepsTheDiskWithinTheHotWindow(t *testing.T) {
 func TestUndecidedBacklogDoesNotStopEviction(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4, retention: longRetention})
-		restoreJudges := applyFault(s.nodes, func(n *node) { n.judgeLatency = time.Minute }, func(n *node) { n.judgeLatency = 0 })
-		n, loadShape := s.nodes[0], s.bundleShape
-		s.bundleShape = workload.Incompressible
-		var backlog []*request
-		for endBytes := n.getArchiveStatus().GetHotBytes() + tinyHotBytes/10; n.getArchiveStatus().GetHotBytes() < endBytes; {
-			backlog = append(backlog, s.submit(requestOptions{}))
-			s.runFor(50 * time.Millisecond)
-		}
-		s.runFor(time.Second)
-		restoreJudges()
-		s.bundleShape = loadShape
-		stopLoad := s.startSteadyLoad(archiveLoadInterval / 2)
-		for n.getArchiveStatus().GetFirstHotIndex() == 0 {
-			if s.runFor(100 * time.Millisecond); backlog[0].receipt != nil {
-				s.failf("the status is {%v}, expected an eviction before the backlog of %d proposals is decided", n.getArchiveStatus(), len(backlog))
-			}
-		}
-		stopLoad()
-		s.runUntilAnswered()
-		for _, r := range backlog {
-			if entry := r.receipt.GetEntry(); !n.process.hasShard(n.process.store, entry.GetEpoch(), entry.GetDecision().GetEncoding()) {
-				s.failf("%v lacks the shard of entry %d", n, entry.GetIndex())
-			}
-		}
+		s.checkEvictionBesideBacklog(tinyHotBytes/10, 0, 50*time.Millisecond, archiveLoadInterval/2)
 	})
+}
+
+// The copies of the whole backlog do not fit beside its originals.
+func TestLargeUndecidedBacklogDoesNotStopEviction(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		const hotBytes = 2 * tinyHotBytes
+		s.createGrowingCluster(committee{validatorCount: 4, retention: longRetention}, 0)
+		applyFault(s.nodes, func(n *node) { n.hotBytes = hotBytes }, nil)
+		s.startUntilCommit()
+		s.checkEvictionBesideBacklog(hotBytes*3/8, 450, 50*time.Millisecond, archiveLoadInterval/4)
+	})
+}
+
+func (s *simulation) checkEvictionBesideBacklog(backlogBytes, minEvictedIndex uint64, backlogInterval, loadInterval time.Duration) {
+	restoreJudges := applyFault(s.nodes, func(n *node) { n.judgeLatency = time.Minute }, func(n *node) { n.judgeLatency = 0 })
+	n, loadShape := s.nodes[0], s.bundleShape
+	s.bundleShape = workload.Incompressible
+	var backlog []*request
+	for endBytes := n.getArchiveStatus().GetHotBytes() + backlogBytes; n.getArchiveStatus().GetHotBytes() < endBytes; {
+		backlog = append(backlog, s.submit(requestOptions{}))
+		s.runFor(backlogInterval)
+	}
+	s.runFor(time.Second)
+	restoreJudges()
+	s.bundleShape = loadShape
+	stopLoad := s.startSteadyLoad(loadInterval)
+	for n.getArchiveStatus().GetFirstHotIndex() <= minEvictedIndex {
+		if size := uint64(n.measureDisk()); size > n.getHotBytes()*9/8 {
+			s.failf("%v uses %d bytes of disk for a window of %d", n, size, n.getHotBytes())
+		}
+		if s.runFor(100 * time.Millisecond); backlog[0].receipt != nil {
+			s.failf("the status is {%v}, expected an eviction before the backlog of %d proposals is decided", n.getArchiveStatus(), len(backlog))
+		}
+	}
+	stopLoad()
+	s.runUntilAnswered()
+	for _, r := range backlog {
+		entry := r.receipt.GetEntry()
+		if isEvicted := minEvictedIndex > 0 && entry.GetIndex() < n.getArchiveStatus().GetFirstHotIndex(); !isEvicted && !n.process.hasShard(n.process.store, entry.GetEpoch(), entry.GetDecision().GetEncoding()) {
+			s.failf("%v lacks the shard of entry %d", n, entry.GetIndex())
+		}
+	}
 }

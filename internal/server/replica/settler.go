@@ -16,7 +16,7 @@ const copyRetryInterval = time.Second
 
 // settler tells the store when no future entry depends on a closed partition. It copies the shards of attempts that
 // are still pending to the open partition, because one slow decision would otherwise keep all later data on the disk.
-// A backlog is copied only once that frees enough, together with later partitions. Otherwise it waits for its decisions.
+// A backlog is copied once that frees enough together with later partitions, or one partition at a time when the window needs the space.
 type settler struct {
 	config archiverConfig
 	// queue is in ascending order of partition.
@@ -77,9 +77,6 @@ func (s *settler) settlePartitions() {
 	}
 	roots := s.config.Speculative.ListPendingRationaleRoots(s.config.Self)
 	for attempt := range s.config.Speculative.ListAttempts() {
-		if attempt.Position.Height > next.height {
-			break
-		}
 		roots = append(roots, signing.Digest(attempt.Header.GetEncoding().GetShardRoot()))
 	}
 	s.isCopying = true

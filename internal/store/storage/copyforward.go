@@ -8,28 +8,30 @@ import (
 )
 
 // CopyShardsForward appends again each intact shard of roots, and each queued rationale, that is in the closed partitions up to number.
-// It copies nothing, and returns false, while those shards exceed getCopyBudget. The originals stay until a later seal and two
+// It copies nothing, and returns false, while those shards exceed getCopyBudget and getRotationBudget. roots has all pending shards. The originals stay until a later seal and two
 // snapshots, so the copies of a backlog would fill the disk. The caller tries again once fewer roots are pending.
 func (s *Store) CopyShardsForward(number uint32, roots []signing.Digest) (isCopied bool, err error) {
 	s.mutex.Lock()
 	next := s.window.Partitions[number+1-s.window.Partitions[0].Number]
-	budgetBytes := s.getCopyBudget(next)
 	s.mutex.Unlock()
 	var copied []signing.Digest
+	var copiedBytes, pendingBytes uint64
 	for _, root := range roots {
 		stored, err := s.locateShard(root)
-		switch {
-		case errors.Is(err, ErrNotFound), errors.Is(err, ErrCorrupt):
-		case err != nil:
+		if errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) {
+			continue
+		} else if err != nil {
 			return false, err
-		case stored.address.getSegment() >= next.FirstSegment:
-		case uint64(stored.length) > budgetBytes:
-			return false, nil
-		default:
-			copied, budgetBytes = append(copied, root), budgetBytes-uint64(stored.length)
+		}
+		if pendingBytes += uint64(stored.length); stored.address.getSegment() < next.FirstSegment {
+			copied, copiedBytes = append(copied, root), copiedBytes+uint64(stored.length)
 		}
 	}
 	s.mutex.Lock()
+	if copiedBytes > max(s.getCopyBudget(next), s.getRotationBudget(next, pendingBytes)) {
+		s.mutex.Unlock()
+		return false, nil
+	}
 	s.copyQueuedRationalesForward(next.FirstSegment)
 	s.mutex.Unlock()
 	for _, root := range copied {
@@ -57,6 +59,19 @@ func (s *Store) getCopyBudget(next partition) uint64 {
 		freeBytes = max(freeBytes, s.hotBytes-s.getReclaimThreshold())
 	}
 	return min(unsettledBytes/2, freeBytes)
+}
+
+// getRotationBudget returns the bytes that may be copied to evict the oldest partition alone, however little that frees. A backlog that does not fit
+// twice thus moves behind the decided history, one partition at a time. That must free a quarter of the window in the end, and
+// the files must stay within 17/16 of it. The caller holds s.mutex.
+func (s *Store) getRotationBudget(next partition, pendingBytes uint64) uint64 {
+	position, eighthBytes := s.window.countTrimmed(), s.hotBytes/partitionsPerWindow
+	if s.window.Partitions[position].Number+1 != next.Number || s.isEvictionSuspended || !s.exceedsWindow(position, evictionThreshold) ||
+		s.getUsedBytes(position) < pendingBytes+2*eighthBytes {
+		return 0
+	}
+	maxBytes := s.hotBytes + eighthBytes/2
+	return maxBytes - min(s.getFileBytes(), maxBytes)
 }
 
 // IsShardUnsettled reports whether the latest copy of a shard is known to be in a partition that awaits SettlePartitions, or in the open one.
