@@ -61,6 +61,30 @@ func TestValidatorKeepsAnUnarchivedShardThatAShrinkMakesIrreplaceable(t *testing
 	}
 }
 
+func TestRestartsOfAValidatorThatKeepsIrreplaceableShardsAddNothingToItsWindow(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startGrowingCluster(committee{validatorCount: 10, retention: longRetention}, 0)
+		startBuckets, n := s.stopBuckets(s.nodes[:2]), s.nodes[0]
+		s.checkCommitResumes()
+		s.operator.changeMembership(nil, s.nodes[7:])
+		s.runUntilChanged()
+		stopLoad := s.startSteadyLoad(archiveLoadInterval)
+		for n.process.replica.GetIngress().CheckOverflow() == nil {
+			s.runFor(time.Second)
+		}
+		for range 4 {
+			s.runFor(10 * time.Second)
+			n.kill()
+			n.start()
+		}
+		s.runFor(10 * time.Second)
+		stopLoad()
+		n.checkWindowIsKept()
+		startBuckets()
+		s.runUntil(time.Minute, pollInterval, func() error { return n.process.replica.GetIngress().CheckCapacity() })
+	})
+}
+
 // Validators 0 and 4 hold the same shard of the data of the committee of 4.
 func TestRedundancyCountsARepeatedShardOnce(t *testing.T) {
 	runScenario(t, func(s *simulation) {

@@ -50,6 +50,7 @@ func newArchiveConfig(config Config) archive.Config {
 func newArchiver(config archiverConfig, service *archive.Service) *archiver {
 	a := &archiver{config: config, service: service, settler: newSettler(config)}
 	a.publishCatalog()
+	service.SuspendEviction() // With the catalog, it can also pause a replica whose window has overflowed.
 	service.SetUploadHandler(a.requestAcknowledgement)
 	return a
 }

@@ -49,6 +49,7 @@ type Service struct {
 	sealer       *seal.Sealer
 	repairer     *repair.Repairer
 	lowWatermark *lowWatermark
+	catchUpGuard catchUpGuard
 	locator      *read.Locator
 	retention    *read.RetentionScanner
 	anchor       *seal.AnchorWriter
@@ -63,7 +64,7 @@ func NewService(config environment.Config, progress *pb.ArchiveProgress) *Servic
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, 24*time.Hour)
 	config.RepairRate = cmp.Or(config.RepairRate, 640<<20)
 	env := &environment.Environment{Config: config}
-	s := &Service{env: env, writer: &environment.BucketWriter{Env: env}, server: newServer(env), anchor: seal.NewAnchorWriter(env)}
+	s := &Service{env: env, writer: &environment.BucketWriter{Env: env}, server: newServer(env), anchor: seal.NewAnchorWriter(env), catchUpGuard: catchUpGuard{env: env}}
 	s.fetcher = read.NewFetcher(env, s.server)
 	s.monitor = read.NewMonitor(env, s.fetcher)
 	s.readers = read.NewFactory(env, s.monitor)
@@ -146,6 +147,8 @@ func (s *Service) SetCorrectionIndexes(indexes []uint64) { s.readers.CorrectionI
 
 // Advance starts the background work that is due. The replica calls it several times a second while it is caught up.
 func (s *Service) Advance(state State) {
+	s.catchUpGuard.isWritable = false
+	s.env.Store.SetAwaitsBucket(false)
 	s.sealer.SealFinalized(state.Finalized, state.Certificate)
 	s.anchor.UpdateAnchor(state.Certificate, !s.IsComplete())
 	s.env.WriteWatchdog.CheckWrites(s.env)
@@ -164,7 +167,11 @@ func (s *Service) Advance(state State) {
 // SuspendEviction keeps all local history until a call of Advance finds that enough validators hold it.
 // The replica calls it while it is not caught up, because it then saves snapshots without calling Advance.
 func (s *Service) SuspendEviction() {
-	s.env.Store.SuspendEviction(true)
+	store := s.env.Store
+	store.SuspendEviction(true)
+	usage := store.GetWindowUsage()
+	isIrreplaceable := usage.UsedBytes > usage.LimitBytes && !s.env.IsReadOnly && !s.env.IsDeparted() && store.KeepsSealedBelow(s.lowWatermark.findIrreplaceableHeight(s.sealer.Archived))
+	store.SetAwaitsBucket(isIrreplaceable && !s.catchUpGuard.checkBucket())
 }
 
 // GetAcknowledgement returns the record of the next segment to seal if this validator's object of it is durable, or nil.

@@ -101,6 +101,7 @@ type Store struct {
 	archived            Position
 	irreplaceableHeight uint64
 	isEvictionSuspended bool
+	awaitsBucket        bool
 	rationaleQueue      rationaleQueue
 }
 

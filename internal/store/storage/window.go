@@ -107,6 +107,22 @@ func (s *Store) SetIrreplaceableHeight(height uint64) {
 	s.irreplaceableHeight = height
 }
 
+// KeepsSealedBelow reports whether the oldest partition is sealed, and has blocks below height.
+func (s *Store) KeepsSealedBelow(height uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	position := s.window.countTrimmed()
+	end := s.window.Partitions[position].End
+	return end != nil && s.isSealed(*end) && max(s.window.getStart(position).Height, s.archived.Height) < height
+}
+
+// SetAwaitsBucket sets WindowUsage.KeepsIrreplaceable, also while eviction is suspended.
+func (s *Store) SetAwaitsBucket(awaitsBucket bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.awaitsBucket = awaitsBucket
+}
+
 // SuspendEviction keeps all local data, also below the low watermark, while isSuspended holds.
 func (s *Store) SuspendEviction(isSuspended bool) {
 	s.mutex.Lock()
@@ -213,6 +229,7 @@ func (s *Store) GetWindowUsage() WindowUsage {
 	if oldest := partitions[trimmedCount]; oldest.End != nil && !s.isEvictionSuspended {
 		usage.KeepsIrreplaceable = s.isSealed(*oldest.End) && !s.isArchived(oldest) && s.isIrreplaceable(trimmedCount)
 	}
+	usage.KeepsIrreplaceable = usage.KeepsIrreplaceable || s.awaitsBucket
 	usage.UnsealedBytes = s.getUnsealedBytes(usage.PinnedBytes)
 	usage.ReserveBytes = s.hotBytes - min(usage.PinnedBytes, s.hotBytes)
 	if maxBytes := s.hotBytes + s.hotBytes/(2*partitionsPerWindow); s.isEvictionSuspended {
