@@ -32,6 +32,11 @@ It skips an identity file or a fence with a corrupt inode. `TestCorruptInodeDoes
 `TestUnreadableSectorCountsAsDamaged` covers the safety file, and `TestExhaustedDescriptorsAreNoLoss` is the twin.
 `core/corrupt-inode-restarts-validator-forever` and `core/unreadable-safety-file-stops-validator` pass, with and without their triggers.
 
+## Names in the data directory itself
+
+That directory cannot be renamed, so a corrupt inode of `LOCK`, `epochs`, `redactions` or a subdirectory still stopped the validator. A start now uses `NAME.1` for such a name, and treats the old one as deleted.
+It takes the highest suffix that exists. Taking the first usable name would return to an empty `NAME` after `fsck`. `TestCorruptInodeDoesNotPreventAStart` now covers the lock and each subdirectory, and `TestFileWithACorruptInodeIsReplacedAlsoAfterFsck` the other files.
+
 ## Cost and limit
 
-A transient `EIO` during a start now costs a repair from the peers instead of a retry. The data directory itself cannot be renamed, so a corrupt inode of `LOCK`, `epochs`, `redactions` or a subdirectory still needs `fsck` or an empty data directory.
+A transient `EIO` during a start now costs a repair from the peers instead of a retry. `EIO` on the inode of one of those names replaces nothing, because a transient error would drop the whole log. The start is repeated instead.

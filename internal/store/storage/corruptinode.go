@@ -3,7 +3,11 @@ package storage
 import (
 	"crypto/rand"
 	"errors"
+	"io/fs"
 	"path"
+	"strconv"
+	"strings"
+	"syscall"
 )
 
 // The name of a corrupt inode can be neither opened, deleted nor replaced until fsck has run. Its directory can still be renamed.
@@ -11,6 +15,38 @@ import (
 func (d directory) hasCorruptInode(name string) bool {
 	_, err := d.fs.Stat(d.getPath(name))
 	return IsReadFault(err)
+}
+
+// resolveName returns the name that a file or subdirectory of the data directory has now, because that directory cannot be renamed.
+// NAME.1 replaces a NAME whose inode is corrupt, NAME.2 replaces that, and so on. The highest stays in use after fsck.
+// EIO replaces nothing, because it may be transient, and the data would be dropped.
+func (d directory) resolveName(name string) (string, error) {
+	generation, resolved := 0, name
+	names, err := d.fs.List(d.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	for _, other := range names {
+		suffix, hasPrefix := strings.CutPrefix(other, name+".")
+		if number, err := strconv.Atoi(suffix); hasPrefix && err == nil && number > generation {
+			generation, resolved = number, other
+		}
+	}
+	if _, err := d.fs.Stat(d.getPath(resolved)); IsReadFault(err) && !errors.Is(err, syscall.EIO) {
+		return name + "." + strconv.Itoa(generation+1), nil
+	}
+	return resolved, nil
+}
+
+// resolveNames maps each of names to the result of resolveName.
+func (d directory) resolveNames(names ...string) (resolved map[string]string, err error) {
+	resolved = map[string]string{}
+	for _, name := range names {
+		if resolved[name], err = d.resolveName(name); err != nil {
+			return nil, err
+		}
+	}
+	return resolved, nil
 }
 
 // moveAside renames d to NAME.damaged-RANDOM, which nothing reads again, and creates an empty d.

@@ -14,7 +14,12 @@ const epochsFileName = "epochs"
 
 // ReadEpochs returns the unverified proofs in a data directory. A missing or damaged file holds none; peers have them.
 func ReadEpochs(fileSystem vfs.FS, path string) ([]*pb.EpochProof, error) {
-	encoded, err := directory{fileSystem, path}.readChecksummed(epochsFileName)
+	root := directory{fileSystem, path}
+	name, err := root.resolveName(epochsFileName)
+	var encoded []byte
+	if err == nil {
+		encoded, err = root.readChecksummed(name)
+	}
 	if isDataLoss(err) {
 		return nil, nil
 	}
@@ -31,9 +36,12 @@ func ReadEpochs(fileSystem vfs.FS, path string) ([]*pb.EpochProof, error) {
 // WriteEpochs durably replaces the proofs in a data directory, which it creates if necessary.
 func WriteEpochs(fileSystem vfs.FS, path string, proofs []*pb.EpochProof) error {
 	root := directory{fileSystem, path}
-	err := root.create()
+	name, err := root.resolveName(epochsFileName)
 	if err == nil {
-		err = root.writeChecksummed(epochsFileName, signing.Marshal(&pb.EpochChain{Proofs: proofs}))
+		err = root.create()
+	}
+	if err == nil {
+		err = root.writeChecksummed(name, signing.Marshal(&pb.EpochChain{Proofs: proofs}))
 	}
 	if err == nil {
 		err = root.sync()

@@ -101,7 +101,11 @@ func newStore(options *Options) (*Store, error) {
 	if err := root.create(); err != nil {
 		return nil, err
 	}
-	lock, err := root.fs.Lock(root.getPath(lockFileName))
+	names, err := root.resolveNames(append(tableNames[:], lockFileName, epochsFileName, redactionsFileName, logDirectoryName, snapshotDirectoryName, indexDirectoryName)...)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := root.fs.Lock(root.getPath(names[lockFileName]))
 	if err != nil {
 		return nil, fmt.Errorf("lock the directory, which another process may be using: %w", err)
 	}
@@ -110,10 +114,11 @@ func newStore(options *Options) (*Store, error) {
 		logger:    options.Logger,
 		lock:      lock,
 		root:      root,
+		rootNames: names,
 		hotBytes:  cmp.Or(options.HotBytes, DefaultHotBytes),
 		files:     files,
-		log:       &writeAheadLog{directory: root.getChild(logDirectoryName), files: files, segmentBytes: options.SegmentBytes, observeSync: options.ObserveSync},
-		snapshots: &snapshotDirectory{directory: root.getChild(snapshotDirectoryName)},
+		log:       &writeAheadLog{directory: root.getChild(names[logDirectoryName]), files: files, segmentBytes: options.SegmentBytes, observeSync: options.ObserveSync},
+		snapshots: &snapshotDirectory{directory: root.getChild(names[snapshotDirectoryName])},
 		frontiers: map[uint64][][]byte{},
 		blocks:    map[signing.Digest]storedBlock{},
 		dissents:  dissentSet{},
@@ -121,7 +126,7 @@ func newStore(options *Options) (*Store, error) {
 	store.log.preallocationBytes = int64(min(preallocationBytes, store.hotBytes/preallocationsPerWindow))
 	store.log.usesSpare = options.SegmentBytes >= minFillStepBytes*fillStepsPerSegment && store.hotBytes/minSegmentsPerWindow >= uint64(options.SegmentBytes)
 	for id := range tableCount {
-		store.tables[id] = slotTable{id: id, directory: root.getChild(tableNames[id]), files: files, unsyncedFiles: map[uint64]struct{}{}}
+		store.tables[id] = slotTable{id: id, directory: root.getChild(names[tableNames[id]]), files: files, unsyncedFiles: map[uint64]struct{}{}}
 	}
 	return store, nil
 }
@@ -141,7 +146,7 @@ func (s *Store) loadDirectory(options Options) (*Recovered, error) {
 		return nil, err
 	}
 	for _, name := range append([]string{logDirectoryName, snapshotDirectoryName}, tableNames[:]...) {
-		if err := root.fs.MkdirAll(root.getPath(name), 0o700); err != nil {
+		if err := root.fs.MkdirAll(root.getPath(s.rootNames[name]), 0o700); err != nil {
 			return nil, err
 		}
 	}
@@ -187,7 +192,7 @@ func (s *Store) applyManifest(base *manifest) error {
 // loadIndex opens the index, and registers all history up to base as unindexed unless the index covers base.
 func (s *Store) loadIndex(options Options, base *manifest) error {
 	var err error
-	if s.index, err = options.OpenIndex(options.FS, options.FS.PathJoin(options.Directory, indexDirectoryName), s.hotBytes, s.logger); err != nil {
+	if s.index, err = options.OpenIndex(options.FS, options.FS.PathJoin(options.Directory, s.rootNames[indexDirectoryName]), s.hotBytes, s.logger); err != nil {
 		return err
 	}
 	switch value, err := s.findKey(keyGeneration, makeGenerationDigest(base.IndexIncarnation)); {

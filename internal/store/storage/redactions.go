@@ -132,7 +132,7 @@ func (s *Store) replaceRedactions(base *pb.RedactionList, updated []*pb.Withheld
 // loadRedactions treats a damaged file as empty, because the ledger supplies its content again.
 func (s *Store) loadRedactions() error {
 	list := &pb.RedactionList{}
-	encoded, err := s.root.readChecksummed(redactionsFileName)
+	encoded, err := s.root.readChecksummed(s.rootNames[redactionsFileName])
 	if err == nil {
 		err = signing.Unmarshal(encoded, list)
 	}
@@ -150,7 +150,7 @@ func (s *Store) saveRedactions() error {
 	if current == s.savedRedactions {
 		return nil
 	}
-	if err := s.root.writeChecksummed(redactionsFileName, signing.Marshal(current.list)); err != nil {
+	if err := s.root.writeChecksummed(s.rootNames[redactionsFileName], signing.Marshal(current.list)); err != nil {
 		return fmt.Errorf("write the redactions: %w", err)
 	}
 	s.savedRedactions = current

@@ -18,7 +18,7 @@ type startupFile struct {
 
 // loadRootFiles keeps the payloads of the identity and of the epochs, which do not change while the store is in use.
 func (s *Store) loadRootFiles() error {
-	for _, name := range append([]string{epochsFileName}, identityFileNames[:]...) {
+	for _, name := range append([]string{s.rootNames[epochsFileName]}, identityFileNames[:]...) {
 		if payload, err := s.root.readChecksummed(name); err == nil {
 			s.rootFiles = append(s.rootFiles, startupFile{s.root, name, payload})
 		} else if !isDataLoss(err) {
@@ -61,11 +61,11 @@ func (s *Store) scrubRedactions() error {
 	if s.savedRedactions == nil || countRedactions(s.savedRedactions.list) == 0 {
 		return nil
 	}
-	_, err := s.root.readChecksummed(redactionsFileName)
+	_, err := s.root.readChecksummed(s.rootNames[redactionsFileName])
 	if !isDataLoss(err) {
 		return err
 	}
-	s.logger.Error("rewriting a damaged file", "path", s.root.getPath(redactionsFileName), "error", err)
+	s.logger.Error("rewriting a damaged file", "path", s.root.getPath(s.rootNames[redactionsFileName]), "error", err)
 	s.savedRedactions = nil
 	return nil
 }

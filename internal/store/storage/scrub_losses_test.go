@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -12,9 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/lab/filefault"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // openOnDisk returns a store on files that has the whole history in several segments, and has read all of it.
@@ -139,7 +141,7 @@ func TestUnreadableFileDoesNotPreventAStart(t *testing.T) {
 func TestCorruptInodeDoesNotPreventAStart(t *testing.T) {
 	h, source := newHistory(testHeight), vfs.NewMem()
 	h.writeDirectory(t, makeOptions(source, OpenPebbleIndex))
-	for _, path := range listFiles(t, source, testDirectory) {
+	for _, path := range slices.Concat(listFiles(t, source, testDirectory), tableNames[:], []string{logDirectoryName, snapshotDirectoryName, indexDirectoryName}) {
 		name := strings.TrimPrefix(path, testDirectory+"/")
 		t.Run(name, func(t *testing.T) {
 			files := filefault.New()
@@ -148,16 +150,41 @@ func TestCorruptInodeDoesNotPreventAStart(t *testing.T) {
 			require.Value(vfs.Clone(source, vfs.Default, testDirectory, options.Directory))
 			require.NoError(t, files.CorruptInode(filepath.Join(options.Directory, name)))
 			store, _, err := Open(options)
-			if err != nil && name != lockFileName { // A failed write releases its name for the next attempt.
+			if err != nil { // A failed write releases its name for the next attempt.
 				store, _, err = Open(options)
-			}
-			if name == lockFileName { // The data directory itself cannot be renamed.
-				knownbug.ExpectFailure(t, "V5-7", err, "lock the directory")
 			}
 			require.NoError(t, err)
 			require.NoError(t, store.Close())
 			checkRepair(t, h, options)
 		})
+	}
+}
+
+func TestFileWithACorruptInodeIsReplacedAlsoAfterFsck(t *testing.T) {
+	files := filefault.New()
+	options := makeOptions(files, OpenMemoryIndex)
+	options.Directory = t.TempDir()
+	writeFiles := func(count int) {
+		require.NoError(t, WriteEpochs(files, options.Directory, slices.Repeat([]*pb.EpochProof{{}}, count)))
+		store, _ := openStore(t, options)
+		store.AdoptRedactions(governance.State{RedactedItems: slices.Repeat([]*pb.RedactedItem{{Digest: []byte{1}}}, count)})
+		require.NoError(t, errors.Join(store.Flush(), store.Close()))
+	}
+	writeFiles(1)
+	names := []string{lockFileName, epochsFileName, redactionsFileName}
+	for _, name := range names {
+		require.NoError(t, files.CorruptInode(filepath.Join(options.Directory, name)))
+	}
+	writeFiles(2)
+	for _, name := range names {
+		require.NoError(t, os.Remove(filepath.Join(options.Directory, name)))
+	}
+	store, _ := openStore(t, options)
+	if proofs, redactions := require.Value(ReadEpochs(files, options.Directory)), store.GetRedactions().GetList(); len(proofs) != 2 || countRedactions(redactions) != 2 {
+		t.Errorf("the directory has %d epochs and the redactions {%v}, expected 2 of each", len(proofs), redactions)
+	}
+	if _, _, err := Open(options); err == nil {
+		t.Error("a second Open has the lock too")
 	}
 }
 

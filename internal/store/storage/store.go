@@ -61,6 +61,8 @@ type Store struct {
 	keyCipher cipher.Block
 	hotBytes  uint64
 	root      directory
+	// rootNames holds the results of resolveName in root.
+	rootNames map[string]string
 
 	redactions      atomic.Pointer[Redactions]
 	savedRedactions *Redactions // guarded by flushMutex
