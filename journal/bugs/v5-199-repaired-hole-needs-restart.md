@@ -4,8 +4,8 @@
 
 **How it showed.** With more than `t` damaged disks, a validator stayed unready after its missing block was repaired. Release 0.4 does the same.
 
-**Cause,** by reading. `restoreBlock` in `internal/protocol/consensus/recovery.go` drops a stored block whose parent is missing, and nothing replays it.
+**Cause.** The replay drops a stored block whose parent is missing, and nothing replayed it later. That is harmless only if a peer can serve it, and here each peer that had it had dropped it too.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** The replica keeps the headers of those blocks. Once consensus has a block's parent, it reads the block again and continues the replay, with at most 32 blocks per tick.
 
-**Test.** `core/repaired-hole-needs-another-restart` in `internal/knownbug/scripts`, as an expected failure.
+**Test.** `TestBlocksAboveARepairedHoleAreReplayedWithoutARestart`. **Cost.** Those reads run on the loop, as they do at a start.

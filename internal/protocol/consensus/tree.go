@@ -56,6 +56,9 @@ func (t *blockTree) find(id signing.Digest) *blockNode {
 	return nil
 }
 
+// HasBlock reports whether the block is the last finalized one, or a known descendant of that.
+func (c *Core) HasBlock(id signing.Digest) bool { return c.tree.find(id) != nil }
+
 func (t *blockTree) insert(id signing.Digest, block *pb.Block, parent *blockNode) *blockNode {
 	node := &blockNode{id: id, block: block, parent: parent}
 	t.descendants = append(t.descendants, node)

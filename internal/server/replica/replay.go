@@ -5,6 +5,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // replayBatchBlocks bounds the stored blocks that a start holds in memory, to 128 MiB of payloads.
@@ -30,6 +31,12 @@ func (r *Replica) replayBlocks(recovered *storage.Recovered) {
 		r.executor.PrefetchBlocks(blocks)
 		r.core.Restore(blocks, recovered.Safety)
 		r.applyEffects()
+		for _, block := range blocks {
+			header := block.GetHeader()
+			if detached := (detachedBlock{signing.HashBlockHeader(header), header}); header.GetEpoch() == r.config.Log.GetEpoch() && r.isDetached(detached) {
+				r.detachedBlocks = append(r.detachedBlocks, detached)
+			}
+		}
 	}
 	// A stored certificate that the replay has passed is either confirmed, or has come from a peer with another history.
 	r.replayedLogSize, r.archiver.replayedHeight = r.finalized.GetCheckpoint().GetLogSize(), r.finalized.GetHeight()
@@ -38,4 +45,34 @@ func (r *Replica) replayBlocks(recovered *storage.Recovered) {
 		r.holdCertificate(stored)
 	}
 	r.holdState(recovered.Safety)
+}
+
+// detachedBlock is a stored block whose parent the replay has lacked.
+type detachedBlock struct {
+	id     signing.Digest
+	header *pb.BlockHeader
+}
+
+func (r *Replica) isDetached(block detachedBlock) bool {
+	return block.header.GetHeight() > r.finalized.GetHeight() && !r.core.HasBlock(block.id)
+}
+
+// replayDetachedBlocks continues the replay above a hole that a peer has filled, because no peer may have those blocks.
+func (r *Replica) replayDetachedBlocks() {
+	replayedCount := 0
+	r.detachedBlocks = slices.DeleteFunc(r.detachedBlocks, func(detached detachedBlock) bool {
+		if !r.isDetached(detached) {
+			return true
+		}
+		parentID, err := signing.DecodeDigest(detached.header.GetParentId())
+		if err != nil || replayedCount == replayBatchBlocks || !r.core.HasBlock(parentID) {
+			return false
+		}
+		replayedCount++
+		if block, err := r.config.Store.GetRecoveredBlock(detached.id); err == nil {
+			r.core.Restore([]*pb.Block{block}, nil)
+			r.applyEffects()
+		}
+		return true
+	})
 }

@@ -160,6 +160,8 @@ type Replica struct {
 	leaveEpoch func()
 	// replayedLogSize is the log size that the stored blocks gave at the start.
 	replayedLogSize uint64
+	// detachedBlocks is in ascending order of height.
+	detachedBlocks []detachedBlock
 	// heldCertificate has the largest checkpoint that the replica has held, or is nil.
 	heldCertificate *pb.QuorumCertificate
 	// haltCause is set by halt.
@@ -296,6 +298,7 @@ func (r *Replica) runMaintenance() {
 	if r.IsParticipating() {
 		r.executor.DropPrefetched()
 	}
+	r.replayDetachedBlocks()
 	r.history.RunMaintenance()
 	r.shardRepair.RunMaintenance(r.archiver.getSealedSize())
 	r.archiver.runMaintenance(r.getMissingEntries())
