@@ -81,6 +81,7 @@ linters:
           files: ["${config-path}/attestor/*.go", "**/internal/attestor/**", "!$test"]
           allow:
             - github.com/pilgrim-cloud/declog/internal/attestor
+            - github.com/pilgrim-cloud/declog/internal/s3credentials
             - github.com/pilgrim-cloud/declog/internal/net/identity
             - github.com/pilgrim-cloud/declog/internal/textfile
             - github.com/pilgrim-cloud/declog/internal/tomlfile

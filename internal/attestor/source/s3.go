@@ -11,6 +11,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/pilgrim-cloud/declog/internal/s3credentials"
 )
 
 const (
@@ -103,7 +105,7 @@ func loadS3Credentials(parent Config, config S3Config) (*credentials.Credentials
 	case config.UseRole:
 		return credentials.New(&credentials.IAM{Region: config.Region}), nil
 	case config.CredentialsFile != "":
-		keys = credentials.NewFileAWSCredentials(parent.ResolvePath(config.CredentialsFile), "")
+		keys = s3credentials.OpenFile(parent.ResolvePath(config.CredentialsFile))
 	}
 	if value, err := keys.GetWithContext(nil); err != nil {
 		return nil, fmt.Errorf("credentials_file: %w", err)

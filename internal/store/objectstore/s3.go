@@ -16,6 +16,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/pilgrim-cloud/declog/internal/s3credentials"
 )
 
 const (
@@ -116,7 +118,7 @@ func loadCredentials(config S3Config) (*credentials.Credentials, error) {
 	}
 	source := credentials.NewEnvAWS()
 	if config.CredentialsFile != "" {
-		source = credentials.NewFileAWSCredentials(config.CredentialsFile, "")
+		source = s3credentials.OpenFile(config.CredentialsFile)
 	}
 	if value, err := source.GetWithContext(nil); err != nil {
 		return nil, fmt.Errorf("credentials_file: %w", err)
