@@ -86,6 +86,17 @@ func TestCommitteeCannotShrinkBelowItsEarlierShardCounts(t *testing.T) {
 	}
 }
 
+func TestRemovalLimitIsThatOfTheManual(t *testing.T) {
+	for size, limit := range map[int]int{7: 2, 8: 3, 9: 3, 10: 3} { // t - f, and one more unless the size is 3t+1.
+		log := genesistest.New(size, signing.Ed25519Verifier{}).Log
+		for count, expected := range map[int]bool{limit - log.ByzantineCount: true, limit - log.ByzantineCount + 1: false} {
+			if err := log.CheckRedundancy(log, validatorset.NewRange(count)); (err == nil) != expected {
+				t.Errorf("without %d of %d validators the error is %v, expected permitted = %t", count, size, err, expected)
+			}
+		}
+	}
+}
+
 func TestHandoverCountsIncompleteValidatorsAsLost(t *testing.T) {
 	next := require.Value(changeMembership(State{Log: fixture.Log}, []*pb.Member{newMember(16), newMember(17)}, formatNames(0, 1))).Log
 	for incomplete, isSafe := range map[validatorset.Set]bool{

@@ -31,3 +31,9 @@ The first budget was 0 above 15/16. The simulator then evicted nothing until nea
 
 Admission reserves no room for the votes and entries of a backlog. In a simulated window of 2 MiB, the blocks with the votes of 47 pending proposals took the directory to 1.4 times the window. The test therefore uses 16 MiB, and `TestVotesOfABacklogKeepTheDiskWithinTheHotWindow` is expected to fail.
 A disk that something else has filled still does not open until space is freed.
+
+## A failed attempt at the remainder
+
+The [rotation of a backlog](v5-194-waiting-backlog-stops-eviction.md) was tried with an eighth of decided history instead of a quarter. The peak of that test went from 2.94 to 2.99 MB.
+The growth is not in the votes' own bytes. The 55 decisions trickle in over 20 s, in which 560 blocks add 1.1 MB, and the window has 0.5 MB left. So a reserve per proposal would have to cover an unknown time.
+Limiting pending shards to half of the window at admission should leave the rotation enough room. It was not built.
