@@ -21,7 +21,11 @@ func (c *savedCluster) readDurableRationales(index int) []audit.Rationale {
 	c.t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(200 * time.Millisecond) {
 		var output struct{ Rationales []audit.Rationale }
-		require.NoError(c.t, json.Unmarshal([]byte(c.runCommand(fmt.Sprint("rationale --json ", index, clientFlags))), &output))
+		printed, err := c.buildCommand(c.t.Context(), fmt.Sprint("rationale --json ", index, clientFlags, " --timeout 20s")).Output()
+		require.NoError(c.t, json.Unmarshal(printed, &output))
+		if hasError := slices.ContainsFunc(output.Rationales, func(r audit.Rationale) bool { return r.Error != "" }); hasError != (err != nil) {
+			c.t.Fatalf("the command has the error %v with the rationales %+v", err, output.Rationales)
+		}
 		if !slices.ContainsFunc(output.Rationales, func(r audit.Rationale) bool { return r.Text == "" || r.AwaitsDispersal }) {
 			return output.Rationales
 		}

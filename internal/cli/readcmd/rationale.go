@@ -1,6 +1,7 @@
 package readcmd
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -37,7 +38,7 @@ func printRationales(ctx context.Context, app *console.Application, cluster *cli
 		return err
 	}
 	if app.JSONOutput {
-		return app.PrintJSON(map[string]any{"index": decision.Index, "rationales": reports})
+		return cmp.Or(app.PrintJSON(map[string]any{"index": decision.Index, "rationales": reports}), checkRationalesAreRead(reports))
 	}
 	var text strings.Builder
 	if len(reports) == 0 {
@@ -54,5 +55,18 @@ func printRationales(ctx context.Context, app *console.Application, cluster *cli
 		text.WriteString(console.EscapeLines(report.Text, "  "))
 	}
 	_, err = fmt.Fprint(app.Stdout, text.String())
-	return err
+	return cmp.Or(err, checkRationalesAreRead(reports))
+}
+
+func checkRationalesAreRead(reports []audit.Rationale) error {
+	var names []string
+	for _, report := range reports {
+		if report.Error != "" {
+			names = append(names, report.Validator)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return &console.ExitError{Code: console.ExitFailure, Err: fmt.Errorf("the rationales of %q could not be read", names)}
 }

@@ -5,15 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/pilgrim-cloud/declog/client"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
-
-// rationalesTimeout bounds the wait for a voter that is down, whose rationale is not yet durable.
-const rationalesTimeout = 5 * time.Second
 
 // FetchExplanation is ExplainDecision with the evidence, unless that is omitted or redacted.
 func FetchExplanation(ctx context.Context, cluster *client.Client, decision *verify.Decision, omitsEvidence bool) (*Explanation, error) {
@@ -65,13 +61,12 @@ type Rationale struct {
 }
 
 // FetchRationales returns the rationale of each vote that has one, verified against the signed ballots.
+// It waits for a text that is not yet durable until ctx ends.
 func FetchRationales(ctx context.Context, cluster *client.Client, decision *verify.Decision) ([]Rationale, error) {
 	references, err := cluster.ListRationales(ctx, decision)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, rationalesTimeout)
-	defer cancel()
 	reports := make([]Rationale, len(references))
 	var group sync.WaitGroup
 	for index, reference := range references {

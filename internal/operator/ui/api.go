@@ -77,11 +77,16 @@ func (s *Server) getEntry(ctx context.Context, request *http.Request) (any, erro
 	return detail, err
 }
 
+// rationalesTimeout bounds the wait for a voter that is down, whose rationale is not yet durable.
+const rationalesTimeout = 5 * time.Second
+
 func (s *Server) getRationales(ctx context.Context, request *http.Request) (any, error) {
 	decision, err := s.fetchDecision(ctx, request.PathValue("selector"))
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, rationalesTimeout)
+	defer cancel()
 	return audit.FetchRationales(ctx, s.cluster, decision)
 }
 

@@ -119,25 +119,31 @@ type search struct {
 	*Finder
 	Query
 	// authors has the voter, and its successors, which may have converted a text of an earlier release.
-	authors  []string
+	authors []string
+	// early holds the bundles from well before the vote. They are read last, because a slow judge has one for each second that it took.
+	early    []*pb.RationaleBundle
 	firstErr error
 	done     func(Text, error)
 }
 
 func (s *search) searchFrom(firstHeight uint64) {
 	s.listCandidates(s.Entry, firstHeight, func(page archive.RationaleCandidates, err error) {
-		var likely, early []*pb.RationaleBundle
+		var likely []*pb.RationaleBundle
 		for _, durable := range page.Bundles {
 			switch {
 			case !slices.Contains(s.authors, durable.GetAuthor()):
 			case durable.GetCreatedAtMs() < s.VotedAtMs-maxBallotDelayMs:
-				early = append(early, durable)
+				s.early = append(s.early, durable)
 			default:
 				likely = append(likely, durable)
 			}
 		}
 		s.firstErr = cmp.Or(s.firstErr, err)
-		s.searchBundles(append(likely, early...), page.NextHeight)
+		if page.NextHeight == 0 {
+			slices.Reverse(s.early)
+			likely = append(likely, s.early...)
+		}
+		s.searchBundles(likely, page.NextHeight)
 	})
 }
 
