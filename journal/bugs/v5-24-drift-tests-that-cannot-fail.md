@@ -15,6 +15,9 @@ The script on real processes passed all the same, because it accepts any exit co
 
 The exact bound for few cases does not help the first form: for 63 cases it is 0.136, and the test needs 1/8. Telling canaries apart by their evidence would count one change many times.
 
+**A fifth form.** A second run with the same changes and new evidence took votes, but the drift test ignores a change within its cooldown. From version 5, such a canary is logged as `ATTEMPT_LIMIT`, and the command exits with 1 (`TestCanaryThatTheDriftTestIgnoresSaysSo`).
+The ledger says so itself, because the command cannot see other clients' proposals.
+
 **Tests.** `TestFlippedLineageOfAProfileOfFewCasesDeviatesFromVersion5` and `TestSuspensionNamesOneOfThreeDriftedLineagesFromVersion5` assert the old result under version 4 and the new one under version 5.
 `drift.txtar` covers the command. `canary_policies.txtar` sent a canary to an uncalibrated domain, and now expects exit code 1.
 

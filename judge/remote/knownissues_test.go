@@ -2,9 +2,13 @@ package remote
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 func TestRepairedAgentThatCannotAnswerTheProbeGetsCases(t *testing.T) {
@@ -25,4 +29,17 @@ func TestRepairedAgentThatCannotAnswerTheProbeGetsCases(t *testing.T) {
 	waitUntil(t, "two further probes", func() bool { return countProbes() >= earlierCount+2 })
 	_, err := router.Judge(t.Context(), c)
 	knownbug.ExpectFailure(t, "L21", err, "fails on the probe case")
+}
+
+func TestFourOutagesDuringOneCaseEndInAVerdict(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	agent := &scriptedAgent{faults: slices.Repeat([]scriptedFault{{response500, []string{response500}}}, 4)}
+	c, options := buildLiveCase(t)
+	agent.router.Store(newProbedRouter(t, options, agent.startEndpoint(t, 0)))
+	var violation error
+	if vote := judgeUntilFinal(t, agent.router.Load(), c); vote.GetVerdict() != pb.Verdict_VERDICT_ENDORSE {
+		violation = fmt.Errorf("the verdict is %v", vote.GetVerdict())
+	}
+	knownbug.ExpectFailure(t, "V5-164", violation, "VERDICT_ABSTAIN")
 }

@@ -101,7 +101,7 @@ func (c *canaryCommand) printSummary(summary canary.Summary) error {
 		return fmt.Errorf("%d canaries received no decision", summary.FailureCount)
 	}
 	if summary.UnjudgedCount > 0 {
-		return fmt.Errorf("%d canaries tested no judge, because they took no votes or an earlier run had sent them", summary.UnjudgedCount)
+		return fmt.Errorf("%d canaries tested no judge, because they took no votes, an earlier run had sent them, or their changes repeat within cooldown_ms", summary.UnjudgedCount)
 	}
 	return nil
 }

@@ -95,7 +95,8 @@ type Sender struct {
 type Summary struct {
 	// FailureCount is the number without a decision.
 	FailureCount int `json:"failed"`
-	// UnjudgedCount is the number whose decision has no votes, as in a suspended domain, or is that of an earlier run.
+	// UnjudgedCount is the number whose decision has no votes, as in a suspended domain, is that of an earlier run,
+	// or repeats a change within cooldown_ms, which the drift test does not count.
 	UnjudgedCount int `json:"unjudged"`
 	// OutcomeCounts is indexed by the outcome that a real proposal would have had.
 	OutcomeCounts map[string]int `json:"outcomes"`
@@ -125,7 +126,8 @@ func (s Sender) SendCases(ctx context.Context, cases Cases) (summary Summary, er
 			switch {
 			case err == nil:
 				summary.OutcomeCounts[audit.FormatEnum(decision.GetRuleOutcome())]++
-				if decided := decision.Entry.GetDecision(); decided.GetVotes() == nil || decided.GetSignedProposal().GetExpiresAtMs() < minExpiresAtMs {
+				if decided := decision.Entry.GetDecision(); decided.GetVotes() == nil || decided.GetSignedProposal().GetExpiresAtMs() < minExpiresAtMs ||
+					decided.GetEscalationReason() == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT {
 					summary.UnjudgedCount++
 				}
 			case ctx.Err() == nil:

@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -58,6 +59,9 @@ func (l *Ledger) canCommit(d *domain) bool {
 func (l *Ledger) decideCanary(p *proposal, result policy.Result) {
 	// A repeated change is no independent case.
 	isRepeated := l.cooldown.getCount(p.changeID) > 0
+	if isRepeated && l.getRules().MarksRepeatedCanaries {
+		result = policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT}
+	}
 	if l.decideProposal(p, result) && !isRepeated {
 		l.observeHarmful(l.result.Entries[len(l.result.Entries)-1].Entry)
 	}

@@ -28,6 +28,16 @@ func TestCanaryWaitsForAnUnusableLineageOnlyIfItsDomainDoes(t *testing.T) {
 	h.requireDecision(h.applyAction(h.signWaiver("lineage-0", 60_000)), pb.Outcome_OUTCOME_CANARY, 0)
 }
 
+func TestCanaryThatTheDriftTestIgnoresSaysSo(t *testing.T) {
+	for version, repeatedReason := range map[uint32]pb.EscalationReason{version4: 0, signing.ProtocolVersion: attemptLimitReason} {
+		h := startInVersion(t, newFixture(16, addCanaryRole), version)
+		for number, resource := range []string{"a", "b", "a"} {
+			h.queueVote(h.online, h.startVoting(fmt.Sprint(number), resource), newRejection(""))
+			h.requireDecision(h.executeBlock(0), pb.Outcome_OUTCOME_CANARY, []pb.EscalationReason{0, 0, repeatedReason}[number])
+		}
+	}
+}
+
 // startCanaries orders the votes of all validators but the last f on new canaries: endorsers endorse, and the others reject.
 func (h *harness) startCanaries(canaryCount int, endorsers validatorset.Set) (ids []signing.Digest) {
 	for range canaryCount {

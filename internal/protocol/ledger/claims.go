@@ -197,6 +197,8 @@ func (l *Ledger) findDenial(claimant *genesis.Client, index uint64) (denial pb.C
 		denial = pb.ClaimDenial_CLAIM_DENIAL_EXPIRED
 	case number == noGroup:
 		denial = pb.ClaimDenial_CLAIM_DENIAL_NOT_AUTHORIZED
+	case group.GetWithdrawal() == pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED && a.hasUnknownDomain(group) && l.getRules().NamesUpgradeInDenial:
+		denial = pb.ClaimDenial_CLAIM_DENIAL_PRECEDES_UPGRADE
 	case isWithdrawn(group):
 		return group.GetWithdrawal(), group.WithdrawalIndex
 	case group.GetClient() != claimant.Name && !claimant.HasRole(pb.Role_ROLE_EXECUTOR):

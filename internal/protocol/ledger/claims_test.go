@@ -218,7 +218,7 @@ func TestSuspensionWithdrawsAnApprovalWhoseContentMatchesNoDomain(t *testing.T) 
 		approvalVersion, suspensionVersion uint32
 		// suspensionNumber is the 1-based number of the suspension that withdraws the approval, or 0.
 		suspensionNumber uint64
-	}{{version2, version3, 0}, {version2, signing.ProtocolVersion, 1}, {version3, version3, 2}, {version3, signing.ProtocolVersion, 2}, {signing.ProtocolVersion, signing.ProtocolVersion, 2}} {
+	}{{version2, version3, 0}, {version2, version4, 1}, {version3, version3, 2}, {version3, signing.ProtocolVersion, 2}, {signing.ProtocolVersion, signing.ProtocolVersion, 2}} {
 		h, source := newClaimHarnessInVersion(t, test.approvalVersion), newProposal("key", "network")
 		source.Change.Content = `{"direction":"egress"}`
 		h.queueEvidence(h.admitAttempt(0, h.newAttempt(source, 60_000)))

@@ -63,9 +63,22 @@ func (c *conflictState) setWrite(write keyRecord, forgottenMs, nowMs int64, maxK
 	return forgottenMs
 }
 
+// setBoundedWrite is setWrite from version 5 on. The shard that has grown gives up as many of its oldest writes as exceed maxKeyCount.
+// A write that is dated after nowMs stays, because the result cannot stand for it.
+func (c *conflictState) setBoundedWrite(write keyRecord, forgottenMs, nowMs int64, maxKeyCount int) int64 {
+	if c.history.setRecord(write, forgottenMs) && c.history.pageRecordCount > maxKeyCount {
+		return max(forgottenMs, c.history.evictLowest(c.history.pageRecordCount-maxKeyCount, forgottenMs, nowMs))
+	}
+	return forgottenMs
+}
+
 func (l *Ledger) setWrite(write keyRecord) {
 	a := &l.authorizations
-	forgottenMs := l.conflicts.setWrite(write, a.GetForgottenWritesMs(), l.timeMs, maxHistoryKeys)
+	setWrite := l.conflicts.setWrite
+	if l.getRules().BoundsHistory {
+		setWrite = l.conflicts.setBoundedWrite
+	}
+	forgottenMs := setWrite(write, a.GetForgottenWritesMs(), l.timeMs, maxHistoryKeys)
 	if l.getRules().KeepsLatestDates && forgottenMs != a.GetForgottenWritesMs() {
 		forgottenMs = max(forgottenMs, a.GetForgottenWritesMs())
 		a.EvictedWritesMs = forgottenMs

@@ -176,10 +176,36 @@ func (t *keyTable) listUpdates(shard uint8) (updates []keyRecord) {
 	return updates
 }
 
+func (t *keyTable) findPages(shard uint8) (start, end int) {
+	start = sort.Search(len(t.pages), func(number int) bool { return t.pages[number].data[0] >= shard })
+	return start, sort.Search(len(t.pages), func(number int) bool { return t.pages[number].data[0] > shard })
+}
+
+// evictLowest follows a setRecord that has rewritten a shard at obsoleteValue. It forgets the count lowest records of that shard,
+// but none above maxValue, and returns the value up to which it has forgotten them.
+func (t *keyTable) evictLowest(count int, obsoleteValue, maxValue int64) int64 {
+	shard := t.journal[len(t.journal)-1].data[0] - 1
+	start, end := t.findPages(shard)
+	var values []int64
+	for _, page := range t.pages[start:end] {
+		for encoded := range slices.Chunk(page.data, keyRecordBytes) {
+			if value := decodeKeyRecord(encoded).value; value <= maxValue {
+				values = append(values, value)
+			}
+		}
+	}
+	if len(values) == 0 {
+		return obsoleteValue
+	}
+	slices.Sort(values)
+	obsoleteValue = values[min(count, len(values))-1]
+	t.rewriteShard(shard, obsoleteValue)
+	return obsoleteValue
+}
+
 // rewriteShard merges the journal's records of a shard with its pages.
 func (t *keyTable) rewriteShard(shard uint8, obsoleteValue int64) {
-	start := sort.Search(len(t.pages), func(number int) bool { return t.pages[number].data[0] >= shard })
-	end := sort.Search(len(t.pages), func(number int) bool { return t.pages[number].data[0] > shard })
+	start, end := t.findPages(shard)
 	updates := t.listUpdates(shard)
 	var previousBytes int
 	for _, page := range t.pages[start:end] {

@@ -1,13 +1,12 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
-	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
-	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -51,35 +50,13 @@ func TestProposalThatAnEpochDropsKeepsItsAttempts(t *testing.T) {
 	knownbug.ExpectFailure(t, "L30", violation, "has used 1 attempts")
 }
 
-func TestDenialOfAnInheritedApprovalNamesNoUnrelatedSuspension(t *testing.T) {
-	h, source := newClaimHarnessInVersion(t, version2), newProposal("key", "network")
-	source.Change.Content = `{"direction":"egress"}`
-	h.queueEvidence(h.admitAttempt(0, h.newAttempt(source, 60_000)))
-	h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED)
-	approval := h.approveEscalation(0)
-	h.blockVersion = signing.ProtocolVersion
-	h.applyAction(h.draftSuspension("access"))
-	h.queueClaims(2, h.signClaim(pb.ClaimKind_CLAIM_KIND_ACQUIRE, proposerName, approval))
+func TestStoredBudgetBelowOneMemberCommitsWithoutOneValidator(t *testing.T) {
+	fixture := editLineages(newFixture(validatorCount), func(lineage *pb.LineageProfile) { lineage.RejectionBudget = 0 })
+	h := startInVersion(t, fixture, signing.ProtocolVersion)
+	h.queueVote(newSpan(1, validatorCount), h.startVoting("key", "network"), newEndorsement(""))
 	var violation error
-	if denial := h.executeBlock(0).Entries[0].Entry.GetClaim().GetDenial(); denial != precedesUpgrade {
-		violation = fmt.Errorf("the denial is %v, expected %v", denial, precedesUpgrade)
+	if len(h.executeBlock(0).Entries) == 0 {
+		violation = errors.New("the proposal waits for the last validator")
 	}
-	knownbug.ExpectFailure(t, "V4-62", violation, "is CLAIM_DENIAL_SUSPENDED")
-}
-
-func TestWriteHistoryStaysWithinItsKeyLimit(t *testing.T) {
-	require.SkipIfShort(t)
-	const maxKeyCount, writeCount = 400_000, 3 * keyShardCount * journalBucketRecords
-	var c conflictState
-	var forgottenMs int64
-	var peakCount int
-	for nowMs := int64(1); nowMs <= writeCount; nowMs++ {
-		forgottenMs = c.setWrite(keyRecord{key: bundle.ComputeFingerprint(fmt.Append(nil, nowMs)), value: nowMs}, forgottenMs, nowMs, maxKeyCount)
-		peakCount = max(peakCount, c.history.pageRecordCount)
-	}
-	var violation error
-	if peakCount > maxKeyCount+journalBucketRecords {
-		violation = fmt.Errorf("the history grows to %d keys, the limit is %d", peakCount, maxKeyCount)
-	}
-	knownbug.ExpectFailure(t, "L27", violation, "the history grows to")
+	knownbug.ExpectFailure(t, "V5-168", violation, "waits for the last validator")
 }

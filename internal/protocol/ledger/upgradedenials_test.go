@@ -8,6 +8,17 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
+func TestDenialOfAnInheritedApprovalNamesNoUnrelatedSuspension(t *testing.T) {
+	h, source := newClaimHarnessInVersion(t, version2), newProposal("key", "network")
+	source.Change.Content = `{"direction":"egress"}`
+	h.queueEvidence(h.admitAttempt(0, h.newAttempt(source, 60_000)))
+	h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED)
+	approval := h.approveEscalation(0)
+	h.blockVersion = signing.ProtocolVersion
+	h.applyAction(h.draftSuspension("access"))
+	h.requireClaim(precedesUpgrade, proposerName, approval)
+}
+
 func TestObjectionThatVersion4LoweredStillStopsEarlierEvidence(t *testing.T) {
 	const errorMs = 600_000
 	for _, isReplaced := range []bool{false, true} {

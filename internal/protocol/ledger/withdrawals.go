@@ -32,10 +32,14 @@ func (a *authorizations) withdrawGroups(reason pb.ClaimDenial, withdrawalIndex u
 
 func (a *authorizations) withdrawDomain(domain string, withdrawalIndex uint64) {
 	a.withdrawGroups(pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED, withdrawalIndex, func(group *pb.AuthorizationGroup) bool {
-		// Version 2 recorded no candidates, and the state of version 3 does not tell its approvals from those of version 2.
-		hasUnknownDomain := group.EscalationIndex != nil && group.GetLastIndex() < a.GetFirstFootprintIndex() && group.GetDomain() == "" && len(group.GetCandidateDomains()) == 0
-		return hasUnknownDomain || group.GetDomain() == domain || slices.Contains(group.GetCandidateDomains(), domain)
+		return a.hasUnknownDomain(group) || group.GetDomain() == domain || slices.Contains(group.GetCandidateDomains(), domain)
 	})
+}
+
+// hasUnknownDomain reports whether every suspension withdraws the group. Version 2 recorded no candidates,
+// and the state of version 3 does not tell its approvals from those of version 2.
+func (a *authorizations) hasUnknownDomain(group *pb.AuthorizationGroup) bool {
+	return group.EscalationIndex != nil && group.GetLastIndex() < a.GetFirstFootprintIndex() && group.GetDomain() == "" && len(group.GetCandidateDomains()) == 0
 }
 
 // withdrawRevoked withdraws what rests on a client, an attestor or a reviewer that the next configuration revokes.

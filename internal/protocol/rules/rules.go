@@ -118,6 +118,13 @@ type Rules struct {
 	PinsApprovals bool
 	// RefusesBeyondAttemptLimit takes votes on a proposal beyond the attempt limit while its refusal could withdraw an authorization.
 	RefusesBeyondAttemptLimit bool
+
+	// MarksRepeatedCanaries logs a canary that the drift test does not count as ESCALATION_REASON_ATTEMPT_LIMIT.
+	MarksRepeatedCanaries bool
+	// NamesUpgradeInDenial denies an inherited approval without a known domain for the upgrade, and not for any domain's suspension.
+	NamesUpgradeInDenial bool
+	// BoundsHistory evicts as many writes as the history has above its limit.
+	BoundsHistory bool
 }
 
 func buildRules(version int) Rules {
@@ -185,6 +192,10 @@ func buildRules(version int) Rules {
 		KeepsObjectionOrder:       version >= 5,
 		PinsApprovals:             version >= 5,
 		RefusesBeyondAttemptLimit: version >= 5,
+
+		MarksRepeatedCanaries: version >= 5,
+		NamesUpgradeInDenial:  version >= 5,
+		BoundsHistory:         version >= 5,
 	}
 }
 
