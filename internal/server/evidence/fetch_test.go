@@ -339,3 +339,22 @@ func TestLossyNetworkConvergesDeterministically(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeBundleIsPulledOnceOverAFullLinkAndInTimeFromSilentPeers(t *testing.T) {
+	for _, isSilent := range []bool{false, true} {
+		c := newCluster(t, 16)
+		c.intercept = dropPushesTo(5)
+		s := c.nodes[0].pushNewBundle(bundle.Item{Name: "dump", Kind: "tool-output", Content: generateRandomBytes(1, 1<<20)})
+		c.runFor(time.Second)
+		c.intercept = func(_, _ int, message *pb.EvidenceMessage) (time.Duration, bool) {
+			if len(message.GetPullResponse().GetPacked()) > 0 {
+				return 1500 * time.Millisecond, !isSilent
+			}
+			return 0, true
+		}
+		c.requireFor(4*time.Second, s, c.getAllValidators(), false, c.nodes[5])
+		if c.nodes[5].expectComplete(s); !isSilent && c.requestCount != 1 {
+			t.Errorf("the pull took %d requests, expected 1", c.requestCount)
+		}
+	}
+}

@@ -55,6 +55,7 @@ func (s *Service) orderSources(holders validatorset.Set) []int {
 // It returns the request ID.
 func (s *Service) pullBundle(r *record, account int, sources []int, done func()) uint64 {
 	packedSize, inboundDelay := r.attempt.GetEncoding().GetPackedSize(), s.estimateInboundDelay()
+	inboundDelay += EstimateLinkDelay(packedSize, s.config.Log.Parameters)
 	p := &pull{
 		Sources: sources, MissingCount: 1, HedgeDelay: inboundDelay, Timeout: bundlePullTimeout + inboundDelay,
 		Verify: func(_ int, response *pb.PullResponse, report func(bool)) {

@@ -65,7 +65,7 @@ func newLoadMonitor(config Config) *loadMonitor {
 		steering: load.NewSteering(config.Log.Leaders), pending: map[signing.Digest]pendingAttempt{}, sampledAt: config.GetElapsed(),
 	}
 	m.controller = load.NewController(
-		load.ControllerConfig{MemoryBytes: config.MemoryBytes, CoreCount: max(cmp.Or(config.CoreCount, defaultCoreCount), 2), GetElapsed: config.Scheduler.GetElapsed},
+		load.ControllerConfig{Seed: uint64(config.Self), MemoryBytes: config.MemoryBytes, CoreCount: max(cmp.Or(config.CoreCount, defaultCoreCount), 2), GetElapsed: config.Scheduler.GetElapsed},
 		m.window.Update(load.Sample{Interval: time.Millisecond, IsUnavailable: config.IsRestart}), // The replica can become ready before the first sample.
 	)
 	m.probe = queueProbe{scheduler: config.Scheduler, controller: m.controller, getEvidenceQueueTime: config.Evidence.GetQueueTime}
@@ -209,9 +209,11 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	if m.reports.UpdateOwn(report, delay == 0 && sample.PendingCount+sample.ClusterStoredCount == 0, now) {
 		m.config.Network.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_LoadReport{LoadReport: report}})
 	}
+	parameters := m.config.Speculative.GetGovernance().Log.Parameters
 	m.controller.SetLimits(load.Limits{
 		WindowLimits: limits, MaxPending: min(m.evaluateReports(), m.votes.Update(sample)),
-		MaxOwn: int(m.config.Speculative.GetGovernance().Log.Parameters.GetMaxPendingPerIngress()),
+		MaxOwn:    int(parameters.GetMaxPendingPerIngress()),
+		Transfers: load.TransferLimits{TargetDelay: load.GetTargetTransferDelay(parameters.GetEvidenceTimeoutMs()), IngressCount: sample.ActiveIngressCount},
 	})
 
 	// The leader's blocks would queue behind the evidence.

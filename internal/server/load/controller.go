@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"time"
 )
@@ -53,7 +54,8 @@ type Limits struct {
 	// MaxPending bounds the cluster's proposals that await votes.
 	MaxPending int
 	// MaxOwn, if not 0, is the ledger's limit on this validator's undecided submissions.
-	MaxOwn int
+	MaxOwn    int
+	Transfers TransferLimits
 }
 
 // ControllerConfig describes the validator's resources.
@@ -62,6 +64,8 @@ type ControllerConfig struct {
 	MemoryBytes int64
 	// CoreCount is the number of submissions that may be prepared at a time. It is at least 2.
 	CoreCount int
+	// Seed must differ between the validators.
+	Seed uint64
 	// GetElapsed must be safe for concurrent use.
 	GetElapsed func() time.Duration
 }
@@ -97,6 +101,7 @@ type Controller struct {
 	probeOverdueAt time.Duration
 	// hasRefused is set by a refusal for MaxWaiting.
 	hasRefused bool
+	transfers  transferWindow
 }
 
 // NewController returns a Controller without a limit on pending proposals.
@@ -104,7 +109,7 @@ func NewController(config ControllerConfig, limits WindowLimits) *Controller {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
 	return &Controller{
 		config: config, limits: Limits{WindowLimits: limits, MaxPending: math.MaxInt32}, clients: map[string]*clientUsage{},
-		cpuLimit: math.MaxInt32, probeOverdueAt: math.MaxInt64,
+		cpuLimit: math.MaxInt32, probeOverdueAt: math.MaxInt64, transfers: transferWindow{random: rand.New(rand.NewPCG(config.Seed, 0))},
 	}
 }
 

@@ -39,6 +39,8 @@ type Ticket struct {
 	// largeBytes is the size of a large bundle, and chargedBytes the part of it that counts toward getMaxStartedBytes.
 	largeBytes, chargedBytes int64
 	arrivedAt, startedAt     time.Duration
+	// preparedAt is the time of FinishPreparation.
+	preparedAt time.Duration
 	// deadline is the time at which the caller stops waiting.
 	deadline time.Duration
 	onStart  func(error)
@@ -110,6 +112,7 @@ func (t *Ticket) FinishPreparation() {
 	t.controller.mutex.Lock()
 	defer t.controller.startTicketsAndUnlock()
 	if t.state == ticketPreparing {
+		t.preparedAt = t.controller.config.GetElapsed()
 		t.setState(ticketUnstored)
 	}
 }
@@ -140,6 +143,8 @@ func (t *Ticket) Release() {
 	defer c.startTicketsAndUnlock()
 	if t.state == ticketWaiting {
 		c.removeWaiting(t)
+	} else if t.state == ticketUnstored && t.largeBytes > 0 {
+		c.transfers.recordEnd(c.limits.Transfers, t.chargedBytes, c.total.startedBytes, t.preparedAt, c.config.GetElapsed())
 	}
 	t.setState(ticketReleased)
 }
@@ -200,7 +205,8 @@ func (c *Controller) selectTicket() *Ticket {
 			large = selectLessActive(large, ticket)
 		}
 	}
-	if large != nil && c.total.startedBytes+large.chargedBytes <= c.getMaxStartedBytes() { // No smaller one passes it, which could starve it.
+	if large != nil && c.total.startedBytes+large.chargedBytes <= c.getMaxStartedBytes() && // No smaller one passes it, which could starve it.
+		c.transfers.allowsStart(c.limits.Transfers, large.chargedBytes, c.total.startedBytes, c.config.GetElapsed()) {
 		return selectLessActive(large, small)
 	}
 	return small

@@ -3,6 +3,7 @@ package voting
 import (
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/server/evidence"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -44,7 +45,7 @@ func (v *Voter) queueFallback(t *task, age time.Duration) {
 	needsCheck = needsCheck || t.judged != nil && !t.isAuthentic
 	lacksEvidence := t.shardSyncNumber == 0 || t.header == nil && isReader
 	for ingress := range attempt.GetIngresses().All() {
-		delay := pullDelay + min(2*v.evidence.GetPushLateness(ingress), maxPushLateness)
+		delay := pullDelay + evidence.EstimateLinkDelay(attempt.Header.GetEncoding().GetPackedSize(), v.config.Log.Parameters) + min(2*v.evidence.GetPushLateness(ingress), maxPushLateness)
 		if lacksEvidence && age >= delay+min(delay, maxLossDelay) && attempt.StoredBy.Count() > v.config.Log.Committee.GetFaultTolerance() {
 			v.fallbacks.lostCount++
 		}

@@ -1,0 +1,76 @@
+package load
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/require"
+)
+
+type transfer struct {
+	ticket         *Ticket
+	remainingBytes float64
+}
+
+// floodSharedLink keeps the queues of all ingresses full for two minutes. Their started bundles share one link equally.
+// It returns the longest storage delay and the link's utilization, both after warmUp.
+func floodSharedLink(ingressCount int, bytesPerSecond float64, warmUp time.Duration) (maxDelay time.Duration, utilization float64) {
+	const bundleBytes, step, duration = 1_000_000, 10 * time.Millisecond, 2 * time.Minute
+	var now time.Duration
+	var transfers []*transfer
+	var controllers []*Controller
+	var started []**Ticket
+	limits := Limits{WindowLimits: WindowLimits{MinStarted: 64, MaxStarted: 64, MaxWaiting: 64}, MaxPending: 1 << 20, Transfers: TransferLimits{GetTargetTransferDelay(10_000), ingressCount}}
+	for seed := range uint64(ingressCount) {
+		controllers = append(controllers, NewController(ControllerConfig{Seed: seed, CoreCount: 64, GetElapsed: func() time.Duration { return now }}, limits.WindowLimits))
+	}
+	for ; now < duration; now += step {
+		for index, c := range controllers {
+			if c.SetLimits(limits); len(c.waiting) == 0 && now >= time.Duration(index)*step {
+				ticket := new(*Ticket)
+				*ticket = require.Value(c.AcquireTicket(strconv.Itoa(int(now/step%4)), bundleBytes, NoTimeout, func(error) { started = append(started, ticket) }))
+			}
+		}
+		for len(started) > 0 {
+			ticket := *started[0]
+			started, transfers = started[1:], append(transfers, &transfer{ticket, bundleBytes})
+			ticket.FinishPreparation()
+		}
+		share := bytesPerSecond * step.Seconds() / float64(len(transfers))
+		if now >= warmUp && len(transfers) > 0 {
+			utilization += float64(step) / float64(duration-warmUp)
+		}
+		transfers = slices.DeleteFunc(transfers, func(t *transfer) bool {
+			if t.remainingBytes -= share; t.remainingBytes > 0 {
+				return false
+			}
+			if t.ticket.Release(); now >= warmUp {
+				maxDelay = max(maxDelay, now-t.ticket.startedAt)
+			}
+			return true
+		})
+	}
+	return maxDelay, utilization
+}
+
+func TestIngressesPaceLargeBundlesToTheirSharedLink(t *testing.T) {
+	for _, ingressCount := range []int{1, 4, 16} {
+		for _, bytesPerSecond := range []float64{2.5e6, 12.5e6, 100e6} {
+			if maxDelay, utilization := floodSharedLink(ingressCount, bytesPerSecond, 30*time.Second); maxDelay > 5*time.Second || utilization < 0.9 {
+				t.Errorf("%d ingresses at %g bytes/s use %.2f of the link, with delays of up to %v; expected 0.9 and 5s", ingressCount, bytesPerSecond, utilization, maxDelay)
+			}
+		}
+	}
+}
+
+func TestOnsetOfAFloodAtAllIngressesMeetsTheEvidenceTimeout(t *testing.T) {
+	var violation error
+	if maxDelay, _ := floodSharedLink(64, 2.5e6, 0); maxDelay > 10*time.Second {
+		violation = fmt.Errorf("a bundle took %v", maxDelay)
+	}
+	knownbug.ExpectFailure(t, "V5-114", violation, "a bundle took")
+}

@@ -1,0 +1,31 @@
+# V5-114: an overload of the links stopped all commits
+
+Found by a model that tested large clusters. This is the brief's slow evidence.
+
+**Symptom.** 16 validators received 20 Mbit/s each, and clients offered bundles of 1 MB at five times that rate. Nothing committed for 15 to 35 s, and pulls kept the links full long after the clients had exited.
+
+**Cause.** Each ingress could start 24 to 32 MiB of large bundles, whatever the links carried. Pushes then arrived late, and each reader pulled the same bundle after 400 ms from up to eight peers, with hedges that assumed 32 MiB/s.
+
+**Fix.** An ingress paces its large bundles by their own storage delay (`load/transferwindow.go`): it starts with one, grows while they are stored within a fifth of `evidence_timeout_ms`, and shrinks otherwise. One bundle per ingress can still be too much, so a window below one bundle becomes a pause. Readers wait for that target delay before they pull such a bundle, and before each hedge.
+
+The ledger's list of unstored attempts would show the whole cluster's bytes sooner. It was not used, because a lying ingress could fill it and throttle all others.
+
+**Runs.** The script, on CPUs that other clusters shared:
+
+| Code | Longest gap | Large commits in 45 s | Pulled |
+|---|---|---|---|
+| Before | 14.8 s | 23 | Not recorded |
+| Pacing alone | 6.9 s | 32 | 359 MiB |
+| With the later pulls | 8.7, 3.6 and 5.8 s | 23, 35 and 46 | 0 to 43 MiB |
+| With random pauses too | 3.2 s | 19 | 14 MiB |
+| The same with 5 MB at 100 Mbit/s | 8.9 s | 3 | 0 |
+
+With the fix, all small proposals from 10 s after the load on committed in time. Before, half did. During the load they took up to 9 s, and up to 16 s in the last run. The links could carry 112 such bundles, so the goodput is low; how much of that is due to the shared CPUs is unknown.
+
+A wrong guess: the pauses were first exact. A model of one shared link showed that all ingresses then resume together, every 36 s, and repeat the overload.
+
+**Tests.** `TestIngressesPaceLargeBundlesToTheirSharedLink`, which has delays of up to 53 s without the fix, and `TestLargeBundleIsPulledOnceOverAFullLinkAndInTimeFromSilentPeers`.
+
+**Cost.** A burst of large bundles at an idle ingress starts with one, and at most triples per storage delay. A large bundle whose push is lost is decided 2 s later. If one bundle alone takes longer than the target, the active ingresses take turns.
+
+**Remains.** At the onset of a flood, every ingress still starts one bundle before it has a measurement (`TestOnsetOfAFloodAtAllIngressesMeetsTheEvidenceTimeout`, expected to fail). Bundles below 512 KiB are limited only by their number.
