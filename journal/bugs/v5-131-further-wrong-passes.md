@@ -43,3 +43,10 @@ Judges can be called beyond the limit for one execution window. The first such p
 
 The search was by change, but a hold withdraws every change of its resource. A proposal beyond the limit now also takes votes if it has such an item and a live footprint of any spelling of the resource has an older one (`TestUsedUpAttemptsOfAnotherChangeHideNoHold`).
 The search reads at most 16 MiB, so that no proposer can occupy the loop. Beyond that the proposal takes votes, which can only refuse it. The checker of fault runs now permits votes beside an authorization of the same resource.
+
+## Pending proposals
+
+A model that checked a record of clients' requests found two more forms. Three pending copies of a committed change reached the limit without any dissent, which the fix had required. And a hold that arrived during the last attempt found no footprint yet, so that attempt committed and passed.
+
+The condition of a dissent is gone, and the search also covers the pending proposals (`TestPendingProposalsHideNoObjection`). The searches by change and by resource are now one, with one limit. The cache of the first is deleted, because with a limit it could have changed a result.
+So in a log with more than 16 MiB of live resource names, every proposal beyond the limit with attested evidence takes votes. None can commit, and the throttle counts them.

@@ -33,10 +33,6 @@ type conflictState struct {
 	// history has the time and the entry of each key's last write. It also holds the refusals, under getRefusalKey.
 	history keyTable
 
-	// searchStarts is a cache: for a change, an entry index before whose chunk it has no live authorization.
-	// Snapshots omit it. It cannot change a result, because monotonic time never decreases, even at a correction, and only the last chunk grows.
-	searchStarts map[conflictKey]uint64
-
 	// The remaining fields are buffers of addFootprint.
 	codec        evidenceCodec
 	sources      []byte

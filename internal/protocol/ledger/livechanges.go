@@ -2,9 +2,8 @@ package ledger
 
 import (
 	"bytes"
-	"iter"
+	"encoding/binary"
 	"slices"
-	"sort"
 	"strings"
 
 	"github.com/pilgrim-cloud/declog/bundle"
@@ -13,19 +12,16 @@ import (
 )
 
 // Only a refusal can withdraw an authorization, and any proposer can use up the attempts of its change. So while a change or its resource has an
-// authorization that can pass the gate, a proposal with newer evidence takes votes beyond the limit. They can refuse it, but never commit it.
+// authorization that can pass the gate, or a proposal that can become one, a proposal with newer evidence takes votes beyond the limit.
+// They can refuse it, but never commit it.
 
-// maxSearchStarts bounds the memory of conflictState.searchStarts.
-const maxSearchStarts = 1 << 14
-
-// A search by resource reads at most maxSearchBytes. A record counts as recordSearchBytes, and its decoding as footprintSearchBytes.
+// An index of all footprints would cost every commit, so the ledger searches them. A search reads at most maxSearchBytes.
+// A record or a pending proposal counts as recordSearchBytes, and the decoding of one as footprintSearchBytes.
 const maxSearchBytes, recordSearchBytes, footprintSearchBytes = 16 << 20, 64, 4 << 10
 
 // limitAttempt applies the attempt limit to a new proposal that has reached it.
 func (l *Ledger) limitAttempt(p *proposal, attempt *pb.Attempt) {
-	hasDissent := l.cooldown.getCount(p.changeID) > 0 // Otherwise the limit ends with the pending proposals.
-	summary := attempt.GetEvidenceSummary()
-	if l.getRules().RefusesBeyondAttemptLimit && hasDissent && (l.mayWithdraw(conflictKey(p.changeID[:]), summary) || l.mayWithdrawOtherChange(p, summary)) {
+	if l.getRules().RefusesBeyondAttemptLimit && l.mayWithdraw(p, attempt.GetEvidenceSummary()) {
 		p.isBeyondAttemptLimit = true
 	} else {
 		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT
@@ -41,34 +37,73 @@ func (l *Ledger) applyAttemptLimit(p *proposal, result policy.Result) policy.Res
 	return result
 }
 
-// mayWithdraw reports whether an objection to an item of summary would withdraw a live authorization of the change:
-// one whose footprint is neither closed nor past its execution window. No validator has checked summary yet.
-// An index of all footprints would cost every commit, so it searches them. Repeated calls skip the chunks that had none.
-func (l *Ledger) mayWithdraw(changeKey conflictKey, summary []byte) bool {
-	timesMs := map[conflictKey]int64{}
+// withdrawalSearch looks for an authorization that the objections of one proposal would withdraw.
+type withdrawalSearch struct {
+	ledger *Ledger
+	// timesMs has the keys and times of those objections.
+	timesMs map[conflictKey]int64
+	// segment is part of every spelling of the proposal's resource.
+	segment        string
+	remainingBytes int
+}
+
+// mayWithdraw reports whether an objection to an item of summary would withdraw a live or future authorization. No validator has checked summary yet.
+// It also reports true if the search reaches its limit: votes beyond the attempt limit cost judge calls, but commit nothing.
+func (l *Ledger) mayWithdraw(p *proposal, summary []byte) bool {
+	resource := p.signed.GetProposal().GetChange().GetResource()
+	alias := bundle.ListSpellings(resource).Alias
+	search := withdrawalSearch{ledger: l, timesMs: map[conflictKey]int64{}, segment: alias[strings.LastIndexAny(alias, "/:")+1:], remainingBytes: maxSearchBytes}
+	resourceKeys, _ := listResourceKeys(resource, l.getRules())
 	for item := range listItemSummaries(summary, maxKeyValue) {
-		for _, key := range []conflictKey{getRefusalKey(changeKey, anySource), getRefusalKey(changeKey, item.sourceChecksum)} {
-			if item.isBound {
-				timesMs[key] = max(timesMs[key], item.issuedAtMs)
+		if !item.isBound {
+			continue
+		}
+		subjects := []conflictKey{conflictKey(p.changeID[:])}
+		if slices.ContainsFunc(p.domain.Policy.Source.GetObligations(), item.describesOnlyResource) { // Such as a hold.
+			subjects = append(subjects, resourceKeys...)
+		}
+		for _, subject := range subjects {
+			for _, key := range []conflictKey{getRefusalKey(subject, anySource), getRefusalKey(subject, item.sourceChecksum)} {
+				search.timesMs[key] = max(search.timesMs[key], item.issuedAtMs)
 			}
 		}
 	}
-	c := &l.conflicts
-	if c.searchStarts == nil || len(c.searchStarts) >= maxSearchStarts {
-		c.searchStarts = map[conflictKey]uint64{}
+	return len(search.timesMs) > 0 && (search.searchProposals() || search.searchFootprints())
+}
+
+// spendBytes reports whether the search has reached its limit.
+func (s *withdrawalSearch) spendBytes(byteCount int) bool {
+	s.remainingBytes -= byteCount
+	return s.remainingBytes < 0
+}
+
+// checkFootprint reports whether the search ends at f.
+func (s *withdrawalSearch) checkFootprint(f *footprint) bool {
+	_, isWithdrawn := f.findWithdrawal(func(key conflictKey, firstIndex uint64) objection {
+		return objection{key: key, timeMs: s.timesMs[key], entryIndex: firstIndex}
+	}, s.ledger.getRules())
+	return isWithdrawn || s.spendBytes(footprintSearchBytes+len(f.sources))
+}
+
+// searchProposals covers those that can still commit. It ends early only with true, so the order of the map does not matter.
+func (s *withdrawalSearch) searchProposals() bool {
+	if s.spendBytes(len(s.ledger.proposals) * recordSearchBytes) {
+		return true
 	}
-	startIndex, hasLiveFootprint := c.searchStarts[changeKey], false
-	end := sort.Search(len(c.footprints), func(number int) bool { return c.footprints[number].firstIndex > startIndex })
-	for _, chunk := range c.footprints[max(end-1, 0):] {
-		if !hasLiveFootprint {
-			c.searchStarts[changeKey] = chunk.firstIndex
-		}
-		if l.getMonotonicTimeMs() > chunk.records.retainedUntilMs {
+	for _, other := range s.ledger.proposals {
+		resource := other.signed.GetProposal().GetChange().GetResource()
+		if !strings.Contains(resource, s.segment) || !other.needsVotes() || other.isBeyondAttemptLimit || other.isCanary || other.isObservation() {
 			continue
 		}
-		for f := range chunk.iterateFootprintsOf(changeKey) {
-			hasLiveFootprint = true
-			if l.isWithdrawnAt(&f.footprint, timesMs) {
+		template := footprint{changeKey: conflictKey(other.changeID[:]), resource: resource}
+		if len(other.attempts) == 0 { // A retry can revive it.
+			if template.assumeOldestEvidence(); s.checkFootprint(&template) {
+				return true
+			}
+		}
+		for _, attempt := range other.attempts {
+			f := template
+			if f.addAttestations(attempt.Header.GetEvidenceSummary()); s.checkFootprint(&f) {
 				return true
 			}
 		}
@@ -76,56 +111,40 @@ func (l *Ledger) mayWithdraw(changeKey conflictKey, summary []byte) bool {
 	return false
 }
 
-// mayWithdrawOtherChange is mayWithdraw for the items that can object to every change of the resource, such as a hold.
-// It also reports true if the search reaches its limit: votes beyond the attempt limit cost judge calls, but commit nothing.
-func (l *Ledger) mayWithdrawOtherChange(p *proposal, summary []byte) bool {
-	resource, timesMs := p.signed.GetProposal().GetChange().GetResource(), map[conflictKey]int64{}
-	resourceKeys, _ := listResourceKeys(resource, l.getRules())
-	for item := range listItemSummaries(summary, maxKeyValue) {
-		if !item.isBound || !slices.ContainsFunc(p.domain.Policy.Source.GetObligations(), item.describesOnlyResource) {
+// addAttestations sets the fields that findWithdrawal reads. Unlike addEvidence, it takes linear time on an unchecked summary.
+func (f *footprint) addAttestations(summary []byte) {
+	items := slices.DeleteFunc(slices.Collect(listItemSummaries(summary, maxKeyValue)), func(item itemSummary) bool { return !item.isBound })
+	for _, item := range items {
+		f.attestedAtMs = max(f.attestedAtMs, item.issuedAtMs)
+	}
+	for _, item := range items {
+		f.sources = binary.AppendUvarint(binary.BigEndian.AppendUint32(f.sources, item.sourceChecksum), uint64(f.attestedAtMs-item.issuedAtMs))
+	}
+}
+
+// searchFootprints covers those that are neither closed nor past their execution window.
+func (s *withdrawalSearch) searchFootprints() bool {
+	segment := []byte(s.segment)
+	for _, chunk := range slices.Backward(s.ledger.conflicts.footprints) {
+		if s.ledger.getMonotonicTimeMs() > chunk.records.retainedUntilMs {
 			continue
 		}
-		for _, resourceKey := range resourceKeys {
-			for _, key := range []conflictKey{getRefusalKey(resourceKey, anySource), getRefusalKey(resourceKey, item.sourceChecksum)} {
-				timesMs[key] = max(timesMs[key], item.issuedAtMs)
-			}
-		}
-	}
-	if len(timesMs) == 0 {
-		return false
-	}
-	// Every spelling of the resource contains this segment.
-	alias := bundle.ListSpellings(resource).Alias
-	segment, remainingBytes := []byte(alias[strings.LastIndexAny(alias, "/:")+1:]), maxSearchBytes
-	for _, chunk := range slices.Backward(l.conflicts.footprints) {
-		if l.getMonotonicTimeMs() > chunk.records.retainedUntilMs {
-			continue
-		}
-		if remainingBytes -= len(chunk.targets.data); remainingBytes < 0 {
+		if s.spendBytes(len(chunk.targets.data)) {
 			return true
 		}
 		if !bytes.Contains(chunk.targets.data, segment) {
 			continue
 		}
+		if s.spendBytes(len(chunk.states.data) * recordSearchBytes) {
+			return true
+		}
 		for offset, state := range chunk.states.data {
-			if remainingBytes -= recordSearchBytes; footprintState(state) == stateClosed || !bytes.Contains(chunk.getResource(offset), segment) {
-				continue
-			}
-			f := chunk.getFootprint(offset)
-			if remainingBytes -= footprintSearchBytes; remainingBytes < 0 || l.isWithdrawnAt(&f.footprint, timesMs) {
+			if footprintState(state) != stateClosed && bytes.Contains(chunk.getResource(offset), segment) && s.checkFootprint(new(chunk.getFootprint(offset).footprint)) {
 				return true
 			}
 		}
 	}
 	return false
-}
-
-// isWithdrawnAt reports whether new objections with the given keys and times would withdraw f.
-func (l *Ledger) isWithdrawnAt(f *footprint, timesMs map[conflictKey]int64) bool {
-	_, isWithdrawn := f.findWithdrawal(func(key conflictKey, firstIndex uint64) objection {
-		return objection{key: key, timeMs: timesMs[key], entryIndex: firstIndex}
-	}, l.getRules())
-	return isWithdrawn
 }
 
 func (c *footprintChunk) getResource(offset int) []byte {
@@ -134,21 +153,4 @@ func (c *footprintChunk) getResource(offset int) []byte {
 	r.readUnsigned() // The shape.
 	target := recordReader(c.targets.data[r.readUnsigned():])
 	return target.readDelimited()
-}
-
-// iterateFootprintsOf omits closed footprints.
-func (c *footprintChunk) iterateFootprintsOf(changeKey conflictKey) iter.Seq[storedFootprint] {
-	return func(yield func(storedFootprint) bool) {
-		for byteOffset := 0; ; byteOffset++ {
-			distance := bytes.Index(c.records.data[byteOffset:], changeKey[:])
-			if distance < 0 {
-				return
-			}
-			byteOffset += distance
-			end, _ := slices.BinarySearch(c.getByteOffsets(), uint32(byteOffset+1))
-			if f := c.getFootprint(end - 1); f.changeKey == changeKey && f.state != stateClosed && !yield(f) {
-				return
-			}
-		}
-	}
 }

@@ -71,7 +71,7 @@ func TestProposalBeyondTheLimitTakesNoVotesWithoutNewerEvidence(t *testing.T) {
 	for length := range 4 {
 		for _, value := range []byte{0x0a, 0x02, 0xff} {
 			summary := append([]byte{0x0a, byte(length)}, bytes.Repeat([]byte{value}, length/2+1)...)
-			requireEqual(t, "mayWithdraw for a malformed summary", h.ledger.mayWithdraw(conflictKey{}, summary), false)
+			requireEqual(t, "mayWithdraw for a malformed summary", h.ledger.mayWithdraw(&proposal{domain: h.ledger.domains[0]}, summary), false)
 		}
 	}
 }
@@ -114,5 +114,42 @@ func TestUsedUpAttemptsOfAnotherChangeHideNoHold(t *testing.T) {
 		} else {
 			h.requireClaim(accepted, proposerName, commit)
 		}
+	}
+}
+
+func TestPendingProposalsHideNoObjection(t *testing.T) {
+	for _, hasCommit := range []bool{true, false} {
+		h := newWindowHarness(t, signing.ProtocolVersion, 1)
+		approval, commit := h.attestItem("orders"), uint64(0)
+		if hasCommit {
+			commit = h.commitWithEvidence("orders", approval)
+		}
+		denial, evidence := h.attestItem("orders"), approval
+		if hasCommit { // Only the commit has older evidence than the denial.
+			evidence = h.attestItem("orders")
+		}
+		var id signing.Digest
+		for range h.Log.Parameters.GetMaxAttemptsPerChange() {
+			id = h.admitWithEvidence("orders", evidence)
+		}
+		h.decideWithEvidence(escalated, newItemRejection(1), "orders", approval)
+		objection := h.admitWithEvidence("orders", denial)
+		if !hasCommit {
+			h.queueVote(h.online, id, newEndorsement(""))
+			h.requireDecision(h.executeBlock(0), committed, 0)
+			commit = uint64(len(h.entries) - 1)
+		}
+		h.queueVote(h.online, objection, newItemRejection(1))
+		h.requireDecision(h.executeBlock(0), refused, 0)
+		h.requireClaim(withdrawnByRefusal, proposerName, commit)
+	}
+}
+
+func TestSearchThatReachesItsLimitTakesVotes(t *testing.T) {
+	h := newWindowHarness(t, signing.ProtocolVersion, 1)
+	h.commitDependent("orders")
+	for remainingBytes, expected := range map[int]bool{maxSearchBytes: false, footprintSearchBytes: true} {
+		search := withdrawalSearch{ledger: h.ledger, segment: "orders", remainingBytes: remainingBytes}
+		requireEqual(t, "result of the search", search.searchFootprints(), expected)
 	}
 }

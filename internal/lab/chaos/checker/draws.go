@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -11,7 +12,7 @@ import (
 )
 
 // checkDraws checks that a change takes no votes once it has used up its attempts in the cooldown.
-// Only a proposal that could withdraw an authorization of the resource may, and it must not commit.
+// Only a proposal that could withdraw an authorization of the resource, or one that is pending, may, and it must not commit.
 func (c *checker) checkDraws() {
 	parameters := c.configurations[0].source.GetParameters()
 	dissentTimesMs, authorizationIndexes, appliedHeights := map[history.Digest][]int64{}, map[string][]uint64{}, map[uint64]uint64{}
@@ -33,12 +34,27 @@ func (c *checker) checkDraws() {
 		isPermitted := len(timesMs)-expiredCount < int(parameters.GetMaxAttemptsPerChange()) ||
 			entry.outcome != pb.Outcome_OUTCOME_COMMITTED && slices.ContainsFunc(authorizationIndexes[getResource(entry.decodeEntry())], func(authorizationIndex uint64) bool {
 				return c.mayWithdraw(entry.decodeEntry().GetDecision(), &c.log[authorizationIndex], appliedHeights[authorizationIndex])
-			})
+			}) || entry.outcome != pb.Outcome_OUTCOME_COMMITTED && c.mayWithdrawPending(index)
 		c.assertTrue(NoSecondDraw, isPermitted, "entry %d has votes on a change that drew %d dissents in the cooldown", index, len(timesMs)-expiredCount)
 		if entry.hasDissent && entry.outcome != pb.Outcome_OUTCOME_COMMITTED {
 			dissentTimesMs[entry.changeID] = append(timesMs, entry.ledgerTimeMs)
 		}
 	}
+}
+
+// mayWithdrawPending reports whether another proposal of the resource, with older evidence, was pending at the admission of the entry at index.
+func (c *checker) mayWithdrawPending(index int) bool {
+	entry := c.log[index].decodeEntry()
+	for otherIndex := len(c.log) - 1; otherIndex >= 0 && c.log[otherIndex].height >= entry.GetDecision().GetFirstHeight(); otherIndex-- {
+		if other := &c.log[otherIndex]; otherIndex != index && other.hasVotes {
+			pending := other.decodeEntry()
+			if getResource(pending) == getResource(entry) && pending.GetDecision().GetFirstHeight() <= entry.GetDecision().GetFirstHeight() &&
+				hasNewerEvidence(entry.GetDecision(), pending.GetDecision(), math.MaxInt64) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // getResource returns the resource of the change that entry decides or resolves.
@@ -57,7 +73,12 @@ func (c *checker) mayWithdraw(decision *pb.Decision, authorization *logEntry, ap
 		decided = c.log[resolution.GetEscalationIndex()].decodeEntry()
 	}
 	maxTimeMs := decided.GetLedgerTimeMs() + authorization.current.source.GetParameters().GetMaxProposalLifetimeMs()
-	authorizedItems := listBoundItems(decided.GetDecision())
+	return hasNewerEvidence(decision, decided.GetDecision(), maxTimeMs)
+}
+
+// hasNewerEvidence reports whether an objection to an item of decision would withdraw other, whose times count up to maxTimeMs.
+func hasNewerEvidence(decision, other *pb.Decision, maxTimeMs int64) bool {
+	authorizedItems := listBoundItems(other)
 	return slices.ContainsFunc(listBoundItems(decision), func(item *pb.ItemSummary) bool {
 		isNewest := true
 		for _, authorized := range authorizedItems {
