@@ -55,6 +55,9 @@ func (c *guardedCluster) testReleaseOfVolumes(t *testing.T) {
 		c.server.CreateSnapshot(t, "default", name)
 		c.requireResponse(t, http.StatusOK, http.MethodDelete, claimsPath+name, "")
 	}
+	c.requireResponse(t, http.StatusOK, http.MethodPatch, decided, `{"metadata":{"labels":{"legal-hold":"case-7"}}}`)
+	requireText(t, releaseVolume(decided, http.StatusForbidden), "declog: refused", "no_hold")
+	c.requireResponse(t, http.StatusOK, http.MethodPatch, decided, `{"metadata":{"labels":null}}`)
 	c.createReclaimedVolume(t, "restricted-before", true)
 	c.server.CreateSnapshot(t, "default", "restricted-before")
 	c.runAsOperators("restrictions", "place", "kubernetes/prod/_/persistentvolumes/restricted*", "--action", "kubernetes.delete", "--reason", "case 7")

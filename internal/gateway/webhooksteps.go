@@ -13,6 +13,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -23,6 +24,8 @@ const (
 	// maxTerminationTime is the age up to which the decision on a claim's deletion covers the release of its volume.
 	maxTerminationTime = 7 * 24 * time.Hour
 
+	kindVolumeHolds = "volume-holds"
+
 	controllerManagerUser = "system:kube-controller-manager"
 	volumeBinderUser      = "system:serviceaccount:kube-system:persistent-volume-binder"
 	garbageCollectorUser  = "system:serviceaccount:kube-system:generic-garbage-collector"
@@ -32,10 +35,12 @@ const (
 func (e *exchange) admitLaterStep(r review, mapped *call) (isStep bool, err error) {
 	ctx, cancel := e.startWait()
 	defer cancel()
-	e.call = mapped
 	if isStep = r.isCollectionStep(); r.isReclamationStep() {
-		isStep, err = e.isClaimDeletionAuthorized(ctx, r)
+		if err = e.checkVolumeHolds(ctx, r); err == nil {
+			isStep, err = e.isClaimDeletionAuthorized(ctx, r)
+		}
 	}
+	e.call, e.evidence = mapped, nil
 	if err != nil || !isStep {
 		return false, err
 	}
@@ -48,6 +53,35 @@ func (e *exchange) admitLaterStep(r review, mapped *call) (isStep bool, err erro
 		return false, refusal
 	}
 	return true, nil
+}
+
+// checkVolumeHolds refuses the reclamation of a volume whose own deletion would be refused for a hold, which can be newer than its claim's deletion.
+// It replaces e.call and e.evidence.
+func (e *exchange) checkVolumeHolds(ctx context.Context, r review) (err error) {
+	deletion := *r.AdmissionRequest
+	deletion.Operation, deletion.SubResource, deletion.Object.Raw = admissionv1.Delete, "", nil
+	// The deletion of a terminating volume would map to no call.
+	deletion.OldObject.Raw = []byte(r.current.Get(`{"metadata":{metadata.name,metadata.uid}}`).Raw)
+	if e.call, err = mapAdmissionRequest(r.cluster, e.caller, &deletion); err != nil {
+		return err
+	}
+	log, err := e.cluster.GetRecentConfiguration(ctx)
+	if err != nil {
+		return fmt.Errorf("read the log's configuration: %w", err)
+	}
+	domain := matchDomain(log, e.call.change)
+	if domain.Policy == nil || domain.IsObserved {
+		return nil
+	} else if err := e.collectEvidence(ctx); err != nil {
+		return err
+	}
+	change, _ := justification.ParseChange(e.call.change) // matchDomain has parsed it.
+	for _, unmet := range justification.ListUnmetObligations(&justification.Case{Change: change, Bundle: e.evidence, Policy: domain.Policy, ExpiresAtMs: time.Now().UnixMilli()}) {
+		if domain.Policy.Source.GetObligations()[unmet.Number-1].GetItemKind() == kindVolumeHolds {
+			return newAnswer(statusRefused, "the volume cannot be reclaimed, because obligation %s is not met: %.*v", unmet.Name, maxQuotedLength, unmet.Cause)
+		}
+	}
+	return nil
 }
 
 // isCollectionStep reports whether an update only removes finalizers from a terminating object, or is the garbage collector's edit of an object's owners.
