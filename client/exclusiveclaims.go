@@ -18,23 +18,25 @@ type ExclusiveClaim struct {
 	EntryIndexes []uint64
 	// PreviousIndex is the last entry of ClaimID that this claim follows, or nil. A result names its grant.
 	PreviousIndex *uint64
-	Note          string
+	// CheckedEndIndex, unless nil, denies a claim without an authorization while a restriction or suspension from this index on is in force.
+	CheckedEndIndex *uint64
+	Note            string
 }
 
 // SubmitExclusiveClaim returns the log's answer, which may be a denial. It checks no authorization, so use ClaimExclusively to acquire one.
 func (c *Client) SubmitExclusiveClaim(ctx context.Context, request ExclusiveClaim) (*verify.Decision, error) {
 	claim := c.newClaim(request.Kind, request.ClaimID, request.Note, request.EntryIndexes)
-	claim.IsExclusive, claim.PreviousIndex = true, request.PreviousIndex
+	claim.IsExclusive, claim.PreviousIndex, claim.CheckedEndIndex = true, request.PreviousIndex, request.CheckedEndIndex
 	if err := genesis.ValidateClaim(claim); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return c.submitClaim(ctx, claim)
 }
 
-// ClaimExclusively is ClaimOnce with an exclusive options.ClaimID, which must be unused or have its last entry at previousIndex.
+// ClaimExclusively is ClaimOnce with an exclusive options.ClaimID. It sets Kind, ClaimID and EntryIndexes of request.
 // A nil decision claims only the ID. It returns the log's answer even with an error, if there is one.
-func (c *Client) ClaimExclusively(ctx context.Context, options verify.GateOptions, decision *verify.Decision, previousIndex *uint64, note string) (*verify.Decision, error) {
-	request := ExclusiveClaim{Kind: pb.ClaimKind_CLAIM_KIND_ACQUIRE, ClaimID: options.ClaimID, PreviousIndex: previousIndex, Note: note}
+func (c *Client) ClaimExclusively(ctx context.Context, options verify.GateOptions, decision *verify.Decision, request ExclusiveClaim) (*verify.Decision, error) {
+	request.Kind, request.ClaimID, request.EntryIndexes = pb.ClaimKind_CLAIM_KIND_ACQUIRE, options.ClaimID, nil
 	var decisions []*verify.Decision
 	if decision != nil {
 		decisions, request.EntryIndexes = []*verify.Decision{decision}, []uint64{decision.Index}
@@ -57,7 +59,7 @@ func (c *Client) RecordExclusiveResult(ctx context.Context, claimID string, isAp
 	if err != nil {
 		return nil, err
 	} else if state.Entry.GetClaim().BlockingIndex == nil {
-		return nil, fmt.Errorf("%w: %q has no exclusive claim with claim ID %q", verify.ErrNotClaimed, c.name, claimID)
+		return nil, fmt.Errorf("%w: %q has no exclusive claim with claim ID %q; any other claim needs the certificate of its authorization", verify.ErrNotClaimed, c.name, claimID)
 	}
 	last, err := c.WaitByIndex(ctx, state.Entry.GetClaim().GetBlockingIndex())
 	if err != nil {

@@ -32,8 +32,8 @@ func ValidateClaim(claim *pb.Claim) error {
 		if isExempt || len(indexes) > 1 {
 			return fmt.Errorf("exclusive claim has kind %v and %d entry indexes, expected at most 1, and not CLAIM_KIND_EXEMPT", claim.GetKind(), len(indexes))
 		}
-	case claim.GetKind() >= pb.ClaimKind_CLAIM_KIND_QUERY || claim.PreviousIndex != nil:
-		return fmt.Errorf("claim of kind %v lacks is_exclusive, which previous_index and the kinds from CLAIM_KIND_QUERY on need", claim.GetKind())
+	case claim.GetKind() >= pb.ClaimKind_CLAIM_KIND_QUERY || claim.PreviousIndex != nil || claim.CheckedEndIndex != nil:
+		return fmt.Errorf("claim of kind %v lacks is_exclusive, which previous_index, checked_end_index and the kinds from CLAIM_KIND_QUERY on need", claim.GetKind())
 	case (len(indexes) == 0) != isExempt || len(indexes) > MaxClaimIndexes:
 		return fmt.Errorf("claim has %d entry indexes, expected 1 to %d, or 0 with CLAIM_KIND_EXEMPT", len(indexes), MaxClaimIndexes)
 	}

@@ -48,6 +48,7 @@ var denials = map[pb.ClaimDenial]struct {
 
 	pb.ClaimDenial_CLAIM_DENIAL_KEY_OPEN:           {ErrClaimed, "has an exclusive claim ID that is granted and has no result"},
 	pb.ClaimDenial_CLAIM_DENIAL_KEY_CLOSED:         {ErrClaimed, "has an exclusive claim ID that already has a result"},
+	pb.ClaimDenial_CLAIM_DENIAL_UNCHECKED_ACTION:   {ErrRestricted, "must be checked against a new restriction or suspension"},
 	pb.ClaimDenial_CLAIM_DENIAL_TOO_MANY_OPEN_KEYS: {ErrNotPermitted, "must wait, because its client has the maximum number of exclusive claims without a result"},
 
 	pb.ClaimDenial_CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED: {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -144,7 +145,10 @@ func (e *exchange) checkAuthorization(ctx context.Context, decision, authorizati
 	}
 	denial := answer.Entry.GetClaim().GetDenial()
 	if isExpired := e.ledgerTimeMs > authorization.GetExecuteBy().UnixMilli(); isExpired && (denial != pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED || e.call.idempotencyKey == "") {
-		return fmt.Errorf("%w: %w", errEnded, verify.ErrExpired)
+		if e.call.idempotencyKey != "" && e.previous == nil { // The ledger forgets the claim of release 0.4 with its authorization.
+			err = e.answerOwnClaim(ctx, authorization)
+		}
+		return cmp.Or(err, fmt.Errorf("%w: %w", errEnded, verify.ErrExpired))
 	} else if denial != pb.ClaimDenial_CLAIM_DENIAL_NOT_CLAIMED {
 		return e.answerDenial(ctx, authorization, answer)
 	}

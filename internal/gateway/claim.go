@@ -47,6 +47,12 @@ func (e *exchange) claimAuthorization(ctx context.Context, authorization *verify
 		case err != nil:
 			return err
 		case state.last != nil: // The next claim follows that entry.
+		case denial == pb.ClaimDenial_CLAIM_DENIAL_UNCHECKED_ACTION:
+			if err := e.checkObserved(ctx); err == nil {
+				return newAnswer(statusPending, "the call's domain is no longer observed, or is suspended; nothing was executed, so repeat the same call later")
+			} else if !errors.Is(err, errObserved) {
+				return err
+			}
 		case denial == pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_UNAPPLIED || denial == pb.ClaimDenial_CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED:
 			cause, _, _ = strings.Cut(answer.CheckAccepted().Error(), ";") // The rest is advice for the user of a gate.
 			if blockingIndex := answer.Entry.GetClaim().BlockingIndex; blockingIndex != nil && delay == firstPollDelay {
@@ -160,11 +166,14 @@ func (e *exchange) hasSubmitted(decision *verify.Decision) bool {
 func (e *exchange) requestClaim(ctx context.Context, authorization *verify.Decision) (*verify.Decision, error) {
 	defer e.times.addTimeSince(stepClaim, time.Now())
 	options := verify.GateOptions{AcceptResolution: true, AllowSimulation: e.allowsSimulation, ClaimID: e.call.getClaimID()}
-	previous, previousIndex := e.previous, e.getPreviousIndex()
+	previous, request := e.previous, client.ExclusiveClaim{PreviousIndex: e.getPreviousIndex(), Note: e.call.getGrantNote()}
+	if authorization == nil {
+		request.CheckedEndIndex = new(e.checkedEndIndex)
+	}
 	claim := startTask(context.Background(), &e.tasks, noTimeout, func(context.Context) (*verify.Decision, error) {
 		ctx, cancel := e.outlastShutdown()
 		defer cancel()
-		return e.cluster.ClaimExclusively(ctx, options, authorization, previousIndex, e.call.getGrantNote())
+		return e.cluster.ClaimExclusively(ctx, options, authorization, request)
 	})
 	answer, err := claim.waitForValue(ctx)
 	if err != nil {
@@ -182,6 +191,12 @@ const version4UnforwardedNote = "not forwarded"
 
 // answerClaimed handles an authorization that is claimed although the call's claim ID lets the request claim. It never returns nil.
 func (e *exchange) answerClaimed(ctx context.Context, authorization *verify.Decision) error {
+	return cmp.Or(e.answerOwnClaim(ctx, authorization), error(newEntryAnswer(statusUnknown, authorization,
+		"entry %d is claimed, and no claim of this gateway was found; another executor may have executed the call, so it was not forwarded", authorization.Index)))
+}
+
+// answerOwnClaim returns nil if no gateway of this client has claimed authorization.
+func (e *exchange) answerOwnClaim(ctx context.Context, authorization *verify.Decision) error {
 	for _, claimID := range []string{e.call.getClaimID(), authorization.GetProposal().GetIdempotencyKey()} {
 		switch state, err := e.cluster.GetClaimState(ctx, claimID, authorization.Index); {
 		case errors.Is(err, client.ErrNotFound):
@@ -197,6 +212,5 @@ func (e *exchange) answerClaimed(ctx context.Context, authorization *verify.Deci
 		e.evidence = nil // The result has outdated any single-use attestation from before it.
 		return errEnded
 	}
-	return newEntryAnswer(statusUnknown, authorization,
-		"entry %d is claimed, and no claim of this gateway was found; another executor may have executed the call, so it was not forwarded", authorization.Index)
+	return nil
 }

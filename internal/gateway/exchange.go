@@ -40,6 +40,8 @@ type exchange struct {
 	// ledgerTimeMs is that of the ledger's latest answer.
 	ledgerTimeMs int64
 	conflict     conflict
+	// checkedEndIndex follows the restrictions and suspensions that checkObserved has found not to cover the call.
+	checkedEndIndex uint64
 	// proposalKey is that of the latest generation that this request has handled.
 	proposalKey string
 }
@@ -76,7 +78,7 @@ func (e *exchange) executeCall(c *call, forward forwardFunc) error {
 		if err := waitCtx.Err(); err != nil { // The caller has left, or this process was paused.
 			return outcome{}, fmt.Errorf("%w: %w", errNotSent, err)
 		}
-		return forward(ctx)
+		return forward(context.WithValue(ctx, writeCheckKey{}, e.checkCanceled))
 	})
 	switch {
 	case errors.Is(err, errNotSent):

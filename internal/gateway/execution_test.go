@@ -19,6 +19,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -246,7 +247,7 @@ func TestAbandonedClaimWithAnEffectTimeoutIsClosed(t *testing.T) {
 			f.startFaultyInstance(&faultyCluster{dropsClaims: true}, nil).requireStatus(statusUnavailable, approvedCall)
 			commit := f.requireCounts(1, 0)[0]
 			admitted := &call{change: commit.GetProposal().GetChange(), idempotencyKey: "default", effectTimeout: time.Nanosecond}
-			require.Value(f.admin.ClaimExclusively(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: admitted.getClaimID()}, commit, nil, admitted.getGrantNote()))
+			require.Value(f.admin.ClaimExclusively(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: admitted.getClaimID()}, commit, client.ExclusiveClaim{Note: admitted.getGrantNote()}))
 			gateway := f.startFaultyInstance(&faultyCluster{ledgerTimeMargin: -time.Second}, nil)
 			require.Value(gateway.sendRequest(t.Context(), approvedCall, "Idempotency-Key: "+key, "Prefer: wait=20"))
 			requireEqual(t, f.findLastClaim(commit.Index).Outcome, pb.Outcome_OUTCOME_UNCONFIRMED)
@@ -326,4 +327,13 @@ func TestAdmissionKeepsItsClaimOpenForTheRequestTimeout(t *testing.T) {
 	requireEqual(t, f.waitForResult(approval).Outcome, pb.Outcome_OUTCOME_UNCONFIRMED)
 	requireEqual(t, time.Since(startedAt) >= requestTimeout, true)
 	requireText(t, sendReview().Get("status.message").Str, "declog: pending")
+}
+
+func TestRecordedFailureDoesNotEndAWithdrawal(t *testing.T) {
+	f := newFixture(t)
+	entry := f.startFaultyInstance(&faultyCluster{dropsResults: true}, nil).requireStatus(statusForwarded, approvedCall).entry
+	f.withdrawEntry(entry)
+	require.Value(f.admin.RecordExclusiveResult(t.Context(), f.findLastClaim(entry).GetClaim().GetClaimId(), false, ""))
+	requireText(t, f.startInstance().requireStatus(statusRefused, approvedCall).body, "withdrawn by an operator")
+	f.requireCounts(1, 1)
 }

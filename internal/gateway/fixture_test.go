@@ -295,14 +295,14 @@ func (c *faultyCluster) SubmitDetached(ctx context.Context, request client.Reque
 	return c.Client.SubmitDetached(ctx, request)
 }
 
-func (c *faultyCluster) ClaimExclusively(ctx context.Context, options verify.GateOptions, decision *verify.Decision, previousIndex *uint64, note string) (*verify.Decision, error) {
+func (c *faultyCluster) ClaimExclusively(ctx context.Context, options verify.GateOptions, decision *verify.Decision, request client.ExclusiveClaim) (*verify.Decision, error) {
 	if c.dropsClaims {
 		return nil, context.DeadlineExceeded
 	} else if c.afterClaim != nil {
 		defer c.afterClaim()
 	}
 	return c.runStep(pb.ClaimKind_CLAIM_KIND_ACQUIRE, func() (*verify.Decision, error) {
-		return c.Client.ClaimExclusively(ctx, options, decision, previousIndex, note)
+		return c.Client.ClaimExclusively(ctx, options, decision, request)
 	})
 }
 

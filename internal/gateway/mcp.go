@@ -142,11 +142,6 @@ func executeToolCall(e *exchange, upstream *mcpUpstream, parameters *mcp.CallToo
 		}
 	}
 	err = e.executeCall(mapped, func(ctx context.Context) (_ outcome, err error) {
-		if mapped != nil {
-			if err := e.checkCanceled(waitCtx); err != nil {
-				return outcome{}, err
-			}
-		}
 		if response, err = upstream.callTool(ctx, tool.name, input); err != nil {
 			return outcome{}, err
 		}

@@ -164,3 +164,24 @@ func TestCanceledMCPCallIsNotForwarded(t *testing.T) {
 		})
 	}
 }
+
+func TestCallThatIsCanceledDuringItsHandshakeIsNotForwarded(t *testing.T) {
+	f := newMCPFixture(t, "")
+	connection, disconnect := context.WithCancel(t.Context())
+	var isClaimed atomic.Bool
+	remote := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if isClaimed.Load() {
+			disconnect()
+		}
+		f.handler.Load().ServeHTTP(response, request)
+	}))
+	t.Cleanup(remote.Close)
+	gateway := f.startFaultyInstance(&faultyCluster{afterClaim: func() { isClaimed.Store(true) }}, func(config *Config) {
+		config.MCP = map[string]ServerConfig{"files": {URL: remote.URL, Tools: map[string]ToolConfig{"write": {Resource: `"` + f.prefix + `/approved"`}}}}
+	})
+	request := httptest.NewRequestWithContext(connection, http.MethodPost, "/mcp/files", strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"tools/call","params":{"name":"write"}}`))
+	request.Header = http.Header{"Authorization": {"Bearer " + annToken}, "Content-Type": {"application/json"}, "Accept": {"application/json, text/event-stream"}}
+	gateway.gateway.routes.ServeHTTP(httptest.NewRecorder(), request)
+	gateway.stop()
+	requireEqual(t, f.waitForResult(f.requireCounts(1, 0)[0].Index).GetClaim().GetKind(), pb.ClaimKind_CLAIM_KIND_UNSENT)
+}

@@ -122,8 +122,10 @@ func recordCancellation(e *exchange, key requestKey) *answer {
 	return convertError(err)
 }
 
-// checkCanceled returns errNotSent unless the log shows that no instance has received a cancellation of the request.
-func (e *exchange) checkCanceled(ctx context.Context) error {
+// checkCanceled returns errNotSent unless the caller is connected, and no instance has received a cancellation of the request.
+func (e *exchange) checkCanceled() error {
+	ctx, cancel := context.WithTimeout(e.connection, e.waitTime)
+	defer cancel()
 	for _, call := range e.sessionCalls {
 		answer, err := e.cluster.SubmitExclusiveClaim(ctx, client.ExclusiveClaim{Kind: pb.ClaimKind_CLAIM_KIND_QUERY, ClaimID: call.key.getClaimID()})
 		if err == nil && answer.Entry.GetClaim().BlockingIndex != nil {
@@ -133,6 +135,9 @@ func (e *exchange) checkCanceled(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%w: %w", errNotSent, err)
 		}
+	}
+	if err := e.connection.Err(); err != nil {
+		return fmt.Errorf("%w: %w", errNotSent, err)
 	}
 	return nil
 }

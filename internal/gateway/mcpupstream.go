@@ -307,9 +307,14 @@ type toolResponse struct {
 func (u *mcpUpstream) callTool(ctx context.Context, name string, input arguments) (response toolResponse, err error) {
 	ctx, cancel := context.WithTimeout(ctx, u.timeout)
 	defer cancel()
-	err = u.useSession(ctx, func(session *mcp.ClientSession) error {
-		if u.isRemote && session.InitializeResult().ProtocolVersion >= parameterHeadersVersion {
-			if _, err := u.listSessionTools(ctx, session); err != nil {
+	sessionCtx := context.WithValue(ctx, writeCheckKey{}, nil)
+	err = u.useSession(sessionCtx, func(session *mcp.ClientSession) error {
+		if !u.isRemote { // An error of a child's transport would end its other calls.
+			if err := checkBeforeWrite(ctx); err != nil {
+				return err
+			}
+		} else if session.InitializeResult().ProtocolVersion >= parameterHeadersVersion {
+			if _, err := u.listSessionTools(sessionCtx, session); err != nil {
 				return fmt.Errorf("%w: %w", errNotSent, err)
 			}
 		}

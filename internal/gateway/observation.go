@@ -48,6 +48,12 @@ func (e *exchange) checkObserved(ctx context.Context) error {
 		refusal.Entry = new(record.GetEntryIndex())
 		return refusal
 	}
+	for _, restriction := range state.Restrictions {
+		e.checkedEndIndex = max(e.checkedEndIndex, restriction.GetEntryIndex()+1)
+	}
+	for _, suspension := range state.Suspensions {
+		e.checkedEndIndex = max(e.checkedEndIndex, suspension.GetEntryIndex()+1)
+	}
 	return errObserved
 }
 

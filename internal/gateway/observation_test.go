@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 func TestCallsPassOnlyWhileOperatorsObserveTheDomain(t *testing.T) {
@@ -89,5 +91,37 @@ func TestRetryOfAForwardedCallIsNotPendingWhileItsObservationIs(t *testing.T) {
 	for _, gateway := range []*instance{first, second} {
 		gateway.requireStatus(statusCompleted, approvedCall, "Idempotency-Key: 1", "Prefer: wait=2")
 	}
+	requireEqual(t, len(f.listForwarded()), 1)
+}
+
+func TestRestrictionOfAnObservedDomainAffectsOnlyUnexecutedCalls(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	deployment, cluster := startCluster(t.TempDir(), "../../cmd/declog/testdata/error-free-judges.toml")
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
+	f := newFixtureInCluster(t, deployment)
+	f.startFaultyInstance(&faultyCluster{dropsClaims: true}, nil).requireStatus(statusUnavailable, approvedCall)
+	commit := f.requireCounts(1, 0)[0]
+	version4ClaimID := commit.GetProposal().GetIdempotencyKey()
+	require.Value(f.admin.ClaimOnce(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: version4ClaimID}, commit))
+	require.Value(f.admin.CloseClaim(t.Context(), version4ClaimID, commit.Index, true, ""))
+	f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftChange("", &pb.Operation{Body: &pb.Operation_StartObservation{StartObservation: domains.ToolCall}})
+	})
+
+	for pattern, expected := range map[string]status{"/other": statusForwarded, "/approved*": statusRefused} {
+		var placed sync.Once
+		f.startFaultyInstance(&faultyCluster{injectFault: func(kind pb.ClaimKind, _ bool) error {
+			if kind == pb.ClaimKind_CLAIM_KIND_ACQUIRE {
+				placed.Do(func() {
+					f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+						return state.DraftRestriction("freeze", "", f.prefix+pattern, nil, time.Now())
+					})
+				})
+			}
+			return nil
+		}}, nil).requireStatus(expected, "PUT /files/"+map[status]string{statusForwarded: "free", statusRefused: "approved-late"}[expected])
+	}
+	f.startInstance().requireStatus(statusCompleted, approvedCall)
 	requireEqual(t, len(f.listForwarded()), 1)
 }

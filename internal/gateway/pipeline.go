@@ -26,7 +26,7 @@ type Cluster interface {
 	CollectEvidence(ctx context.Context, change *pb.Change, caller string, ownItems ...bundle.Item) (*bundle.Bundle, error)
 	Submit(ctx context.Context, request client.Request) (*verify.Decision, error)
 	SubmitDetached(ctx context.Context, request client.Request) (signing.Digest, error)
-	ClaimExclusively(ctx context.Context, options verify.GateOptions, decision *verify.Decision, previousIndex *uint64, note string) (*verify.Decision, error)
+	ClaimExclusively(ctx context.Context, options verify.GateOptions, decision *verify.Decision, request client.ExclusiveClaim) (*verify.Decision, error)
 	SubmitExclusiveClaim(ctx context.Context, request client.ExclusiveClaim) (*verify.Decision, error)
 
 	GetRecentByKey(ctx context.Context, key string) (*verify.Decision, error)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -140,7 +141,7 @@ func TestCrashBeforeTheRecordNeverForwardsTwice(t *testing.T) {
 			if _, err := f.admin.ClaimOnce(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: claimID}, commit); !errors.Is(err, verify.ErrClaimed) {
 				t.Fatalf("the second claim has the error %v", err)
 			}
-			_, err := f.admin.ClaimExclusively(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: claimID}, commit, nil, "")
+			_, err := f.admin.ClaimExclusively(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: claimID}, commit, client.ExclusiveClaim{})
 			require.ErrorIs(t, err, verify.ErrClaimed)
 			for _, target := range []*instance{survivor, crashed} {
 				requireEqual(t, target.requireStatusAfterWait(statusUnknown, claimID, approvedCall).entry, entry)

@@ -32,6 +32,13 @@ func (e *exchange) decideGeneration(ctx context.Context, g generation) (*verify.
 	if isObserved {
 		err = e.submitObservation(ctx, g)
 	}
+	if a, isAnswer := errors.AsType[*answer](err); isAnswer && a.Status == statusRefused { // Only its proposal reveals a call that release 0.4 has executed.
+		if earlier, err := e.findDecision(ctx, g); err != nil {
+			return nil, err
+		} else if earlier != nil {
+			return e.findLatest(ctx, earlier)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -86,12 +87,26 @@ func newUpstreamClient(config *Config, server ServerConfig) (*upstreamClient, er
 	return &upstreamClient{Client: client, origin: (&url.URL{Scheme: baseURL.Scheme, Host: baseURL.Host}).String(), baseURL: baseURL}, nil
 }
 
+// writeCheckKey has the func() error that must pass between the last handshake of a call and its first byte.
+type writeCheckKey struct{}
+
+func checkBeforeWrite(ctx context.Context) error {
+	if checkWrite, isSet := ctx.Value(writeCheckKey{}).(func() error); isSet {
+		return checkWrite()
+	}
+	return nil
+}
+
 // sendOnce writes request to a connection of its own. Transport.RoundTrip would write it again after some failures, also after its execution.
 func sendOnce(transport *http.Transport, request *http.Request) (*http.Response, error) {
 	target := request.URL
 	connection, err := transport.NewClientConn(request.Context(), target.Scheme, net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), defaultPorts[target.Scheme])))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errNotSent, err)
+	}
+	if err := checkBeforeWrite(request.Context()); err != nil {
+		_ = connection.Close()
+		return nil, err
 	}
 	markWritten(request.Context())
 	response, err := connection.RoundTrip(request)

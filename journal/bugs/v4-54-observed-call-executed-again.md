@@ -12,3 +12,6 @@ An observation of release 0.4 may have been forwarded without a claim. Its evide
 **Tests.** `TestCallsPassOnlyWhileOperatorsObserveTheDomain`, `TestRetryOfAForwardedCallIsNotPendingWhileItsObservationIs`.
 
 **Cost.** Two more entries for each observed call, and one round of consensus before it is forwarded.
+
+**A regression,** found by a model that tested the fix. The gateway read the restrictions before its claim, so the log could grant a claim after a restriction that covered it.
+Such a claim has no change that the ledger could check. It now states up to which entry the gateway has seen the restrictions and suspensions, and any later one denies it. The gateway then checks again (`TestRestrictionOfAnObservedDomainAffectsOnlyUnexecutedCalls`).

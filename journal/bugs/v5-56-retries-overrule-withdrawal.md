@@ -14,3 +14,6 @@ The eviction of the call's first key hid a withdrawn commit too. Each instance n
 **Cost.** One entry for each such retry.
 
 **Not chosen.** Claiming before the check, as the review proposed, leaves an open claim if the gateway dies while it collects evidence.
+
+**A gap of the first version,** found by a model that tested the fix. After a 503, a withdrawal and `record --failed`, the retry committed anew. The ledger reported "already claimed" before the withdrawal, which is right only for a use that the client does not know.
+It now reports an operator's withdrawal or a label first if the claim names the result of that same authorization (`TestWithdrawalIsReportedAfterARecordedFailure`, `TestRecordedFailureDoesNotEndAWithdrawal`).

@@ -12,3 +12,6 @@ No time is left for a query when the wait ends, so a request that is still runni
 **Tests.** `TestNegativeAnswerNeedsTheStateOfTheCall`, `TestEvictedCallIsExecutedOnceWhateverItsEvidence`.
 
 **Cost.** An entry for each negative answer. During an outage of the log, a new call is `unavailable` and no longer `pending`.
+
+**A gap of the first version,** found by a model that tested the fix. A call that release 0.4 had executed has an unused claim ID, and got `refused` in an observed domain under a restriction.
+That refusal now follows a lookup of the call's proposal (`TestRestrictionOfAnObservedDomainAffectsOnlyUnexecutedCalls`). The old claim is also looked up before an expired authorization ends, which no test covers.

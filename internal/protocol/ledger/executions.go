@@ -143,7 +143,13 @@ func (l *Ledger) denyExecution(claim *pb.Claim, previous *execution) *pb.ClaimRe
 	case !isOpen && l.getOpenExecutionCount(claim.GetClient()) >= maxOpenExecutionKeys:
 		return buildDenial(claim, pb.ClaimDenial_CLAIM_DENIAL_TOO_MANY_OPEN_KEYS, nil)
 	case len(claim.GetEntryIndexes()) == 0:
-		return nil
+		return l.denyUnchecked(claim)
+	}
+	record := l.decideClaim(claim)
+	denial := record.GetDenial()
+	isLastUse := previous != nil && previous.authorizationBits == getAuthorizationBits(claim)
+	if isLastUse && (denial == pb.ClaimDenial_CLAIM_DENIAL_WITHDRAWN || denial == pb.ClaimDenial_CLAIM_DENIAL_LABELLED) {
+		return record // The client knows of that use, and a new proposal would overrule the operator.
 	}
 	if _, isClaimed := l.authorizations.pages.findEntry(claim.GetEntryIndexes()[0]); isClaimed {
 		footprints := l.conflicts.footprints.listFootprints(claim.GetEntryIndexes()...)
@@ -151,11 +157,28 @@ func (l *Ledger) denyExecution(claim *pb.Claim, previous *execution) *pb.ClaimRe
 			return buildDenial(claim, pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED, nil)
 		}
 	}
-	record := l.decideClaim(claim)
-	if denial := record.GetDenial(); denial == pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED || denial == pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED {
+	if denial == pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED || denial == pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED {
 		return nil
 	}
 	return record
+}
+
+// denyUnchecked returns the denial for a restriction or a suspension that the client of a claim without an authorization has not seen, or nil.
+func (l *Ledger) denyUnchecked(claim *pb.Claim) *pb.ClaimRecord {
+	if claim.CheckedEndIndex == nil {
+		return nil
+	}
+	for _, restriction := range l.restrictions {
+		if restriction.GetEntryIndex() >= claim.GetCheckedEndIndex() {
+			return &pb.ClaimRecord{Claim: claim, Denial: pb.ClaimDenial_CLAIM_DENIAL_UNCHECKED_ACTION, BlockingIndex: new(restriction.GetEntryIndex())}
+		}
+	}
+	for _, suspension := range l.suspensions {
+		if suspension.GetEntryIndex() >= claim.GetCheckedEndIndex() {
+			return &pb.ClaimRecord{Claim: claim, Denial: pb.ClaimDenial_CLAIM_DENIAL_UNCHECKED_ACTION, BlockingIndex: new(suspension.GetEntryIndex())}
+		}
+	}
+	return nil
 }
 
 // recordExecutionResult needs no holder, so an open key can be closed at any age.

@@ -143,3 +143,13 @@ func TestFullTableForgetsOnlyOldClosedKeys(t *testing.T) {
 	requireEqual(t, "value of the open key", l.executions.findRecord(openKey).value, 1|openValueFlag)
 	requireEqual(t, "value of the new key", l.executions.findRecord(newKey).value, 2)
 }
+
+func TestWithdrawalIsReportedAfterARecordedFailure(t *testing.T) {
+	h := newExecutionHarness(t)
+	index := h.commitProposal()
+	grant := h.requireExclusive(accepted, acquireKind, nil, index)
+	h.applyAction(h.draftWithdrawal(index))
+	h.requireExclusive(keyOpen, queryKind, nil, index)
+	failure := h.requireExclusive(accepted, pb.ClaimKind_CLAIM_KIND_FAILED, grant, index)
+	h.requireExclusive(pb.ClaimDenial_CLAIM_DENIAL_WITHDRAWN, queryKind, failure, index)
+}

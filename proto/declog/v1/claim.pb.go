@@ -141,6 +141,8 @@ const (
 	// That entry is a result.
 	ClaimDenial_CLAIM_DENIAL_KEY_CLOSED         ClaimDenial = 41
 	ClaimDenial_CLAIM_DENIAL_TOO_MANY_OPEN_KEYS ClaimDenial = 42
+	// The restriction or suspension at blocking_index is not below Claim.checked_end_index.
+	ClaimDenial_CLAIM_DENIAL_UNCHECKED_ACTION ClaimDenial = 43
 )
 
 // Enum value maps for ClaimDenial.
@@ -169,6 +171,7 @@ var (
 		40: "CLAIM_DENIAL_KEY_OPEN",
 		41: "CLAIM_DENIAL_KEY_CLOSED",
 		42: "CLAIM_DENIAL_TOO_MANY_OPEN_KEYS",
+		43: "CLAIM_DENIAL_UNCHECKED_ACTION",
 	}
 	ClaimDenial_value = map[string]int32{
 		"CLAIM_DENIAL_UNSPECIFIED":            0,
@@ -194,6 +197,7 @@ var (
 		"CLAIM_DENIAL_KEY_OPEN":               40,
 		"CLAIM_DENIAL_KEY_CLOSED":             41,
 		"CLAIM_DENIAL_TOO_MANY_OPEN_KEYS":     42,
+		"CLAIM_DENIAL_UNCHECKED_ACTION":       43,
 	}
 )
 
@@ -241,8 +245,11 @@ type Claim struct {
 	IsExclusive bool `protobuf:"varint,7,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
 	// The last grant or result of the exclusive claim_id. A result, and every grant but the first, must name it.
 	PreviousIndex *uint64 `protobuf:"varint,8,opt,name=previous_index,json=previousIndex,proto3,oneof" json:"previous_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In an exclusive claim without an authorization: the client has checked its change against the restrictions and suspensions
+	// below this index. Any other one that is in force denies the claim.
+	CheckedEndIndex *uint64 `protobuf:"varint,9,opt,name=checked_end_index,json=checkedEndIndex,proto3,oneof" json:"checked_end_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -327,6 +334,13 @@ func (x *Claim) GetIsExclusive() bool {
 func (x *Claim) GetPreviousIndex() uint64 {
 	if x != nil && x.PreviousIndex != nil {
 		return *x.PreviousIndex
+	}
+	return 0
+}
+
+func (x *Claim) GetCheckedEndIndex() uint64 {
+	if x != nil && x.CheckedEndIndex != nil {
+		return *x.CheckedEndIndex
 	}
 	return 0
 }
@@ -969,7 +983,7 @@ var File_declog_v1_claim_proto protoreflect.FileDescriptor
 
 const file_declog_v1_claim_proto_rawDesc = "" +
 	"\n" +
-	"\x15declog/v1/claim.proto\x12\tdeclog.v1\"\x95\x02\n" +
+	"\x15declog/v1/claim.proto\x12\tdeclog.v1\"\xdc\x02\n" +
 	"\x05Claim\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.declog.v1.ClaimKindR\x04kind\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x19\n" +
@@ -978,8 +992,10 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12\x12\n" +
 	"\x04note\x18\x06 \x01(\tR\x04note\x12!\n" +
 	"\fis_exclusive\x18\a \x01(\bR\visExclusive\x12*\n" +
-	"\x0eprevious_index\x18\b \x01(\x04H\x00R\rpreviousIndex\x88\x01\x01B\x11\n" +
-	"\x0f_previous_index\"w\n" +
+	"\x0eprevious_index\x18\b \x01(\x04H\x00R\rpreviousIndex\x88\x01\x01\x12/\n" +
+	"\x11checked_end_index\x18\t \x01(\x04H\x01R\x0fcheckedEndIndex\x88\x01\x01B\x11\n" +
+	"\x0f_previous_indexB\x14\n" +
+	"\x12_checked_end_index\"w\n" +
 	"\vSignedClaim\x12&\n" +
 	"\x05claim\x18\x01 \x01(\v2\x10.declog.v1.ClaimR\x05claim\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
@@ -1053,7 +1069,7 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x10CLAIM_KIND_QUERY\x10\x06\x12\x15\n" +
 	"\x11CLAIM_KIND_UNSENT\x10\a\x12\x16\n" +
 	"\x12CLAIM_KIND_STARTED\x10\b\x12\x14\n" +
-	"\x10CLAIM_KIND_ENDED\x10\t*\xed\x05\n" +
+	"\x10CLAIM_KIND_ENDED\x10\t*\x90\x06\n" +
 	"\vClaimDenial\x12\x1c\n" +
 	"\x18CLAIM_DENIAL_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cCLAIM_DENIAL_ALREADY_CLAIMED\x10\x01\x12\x1f\n" +
@@ -1078,7 +1094,8 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"#CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED\x10\x13\x12\x19\n" +
 	"\x15CLAIM_DENIAL_KEY_OPEN\x10(\x12\x1b\n" +
 	"\x17CLAIM_DENIAL_KEY_CLOSED\x10)\x12#\n" +
-	"\x1fCLAIM_DENIAL_TOO_MANY_OPEN_KEYS\x10*\"\x04\b\x12\x10\x12B\x9a\x01\n" +
+	"\x1fCLAIM_DENIAL_TOO_MANY_OPEN_KEYS\x10*\x12!\n" +
+	"\x1dCLAIM_DENIAL_UNCHECKED_ACTION\x10+\"\x04\b\x12\x10\x12B\x9a\x01\n" +
 	"\rcom.declog.v1B\n" +
 	"ClaimProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
