@@ -8,6 +8,8 @@
 
 **Fix.** That check is left out if the log is a simulation and every judge is the simulated one, whose error rates depend on no policy. A simulation with real agents keeps it.
 
-**Test.** `TestVotesOfSimulatedJudgesSupportANewPolicy`.
+**What the first fix missed.** The script then failed with `no feasible threshold`: the old file's abstentions have no reason, and so counted as endorsements. They are now answers if their validator has the simulated judge and the row names no judge version. The files of `judge collect` and `sample votes` always name one.
+
+**Tests.** `TestVotesOfSimulatedJudgesSupportANewPolicy` and `TestAbstentionWithoutAReasonIsAnAnswerOnlyOfASimulatedJudge`.
 
 **Cost.** None.

@@ -152,6 +152,21 @@ func TestVotesOfSimulatedJudgesSupportANewPolicy(t *testing.T) {
 	}
 }
 
+func TestAbstentionWithoutAReasonIsAnAnswerOnlyOfASimulatedJudge(t *testing.T) {
+	for version, isFeasible := range map[string]bool{simulated.Version: true, "model-1": false} {
+		log := genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
+			for _, validator := range source.GetConfiguration().GetValidators() {
+				validator.JudgeVersion = version
+			}
+		}).Log
+		votes := require.Value(calibration.ReadVotes(strings.NewReader(strings.ReplaceAll(formatErrorFreeVotes(log, 200), "reject", "abstain")), log.Validators))
+		results := require.Value(calibration.Recalibration{Before: log, After: log, Options: looseRisks}.MeasureProfiles(votes, "test", oneHour))
+		if results[0].Report.IsFeasible != isFeasible {
+			t.Errorf("with judges of version %s, the result is %s", version, results[0].Report.Summarize())
+		}
+	}
+}
+
 func TestStoredLineagesThatDifferOnlyInCaseGetNoNewProfile(t *testing.T) {
 	log := genesistest.New(16, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
 		for index, validator := range source.GetConfiguration().GetValidators() {
