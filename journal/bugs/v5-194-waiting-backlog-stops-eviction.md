@@ -28,4 +28,4 @@ Copying regardless was V5-113, which filled the disks. Its tests pass unchanged.
 **Test.** `TestLargeUndecidedBacklogDoesNotStopEviction`, which also checks the disk.
 
 **Cost.** Such a backlog is written again once per pass, at most three times the decided data, and admission pauses while a step awaits its seal.
-Pending shards of over 5/8 of the window fill it, and the other domains then wait. By reading, so does a burst that puts over 5/16 of the window between two snapshots, because a partition ends only at one.
+Pending shards of over 5/8 of the window fill it, and the other domains then wait (`TestBacklogOfOverFiveEighthsOfTheWindowIsCopiedByPartition` is expected to fail). By reading, so does a burst that puts over 5/16 of the window between two snapshots, because a partition ends only at one.

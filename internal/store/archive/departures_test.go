@@ -202,3 +202,17 @@ func TestUnconvertedDepartedValidatorWithholdsTheArchivedRationaleOfARedactedEnt
 	require.NoError(t, env.Bucket.Put(format.FormatRationaleKey(env.Log.ID, 0, 0, ""), c.parts[0]))
 	knownbug.ExpectFailure(t, "V5-2", c.checkTextIsWithheld(c.replaceVoter(nil), 3), "is served")
 }
+
+// Release 0.4 has removed the validator after its conversion, and operators have deleted its disk.
+func TestSuccessorNeedsNoDepartedValidatorThatHadConvertedItsRationales(t *testing.T) {
+	t.Parallel()
+	c := newConversion(t)
+	c.advanceFor(30 * time.Second)
+	c.replaceVoter(c.services[0].GetProgress())
+	c.advanceFor(30 * time.Second)
+	var violation error
+	if names := c.services[0].GetStatus().GetUnconvertedDepartures(); len(names) > 0 {
+		violation = fmt.Errorf("unconverted_departures is %q", names)
+	}
+	knownbug.ExpectFailure(t, "V5-203", violation, "unconverted_departures")
+}
