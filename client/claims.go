@@ -21,6 +21,8 @@ import (
 
 const (
 	maxParallelRefreshes = 16
+	// maxClaimAge bounds the time from sending a claim to a pass. A retry gets the first answer, which knows of no later withdrawal or restriction.
+	maxClaimAge = 20 * time.Second
 	// grantSearchTime is the time after the execute-by time up to which ListExecution looks for a grant.
 	grantSearchTime = 24 * time.Hour
 )
@@ -28,42 +30,48 @@ const (
 // ClaimChanges claims all of the verified decisions or none, and returns the entry that granted the claim.
 // Apply their changes only if the error is nil. A call with the same options.ClaimID and decisions passes again,
 // until one of them is withdrawn or expires, or the claim is recorded as applied. The decisions on a Terraform plan need options.PlanChanges.
+// A pass rests on an answer to a claim that is at most 20 s old.
 func (c *Client) ClaimChanges(ctx context.Context, options verify.GateOptions, decisions ...*verify.Decision) (*verify.Decision, error) {
-	claim, answer, err := c.requestClaim(ctx, options, decisions)
-	if err != nil {
-		return nil, err
+	options.ClaimID = cmp.Or(options.ClaimID, rand.Text())
+	for {
+		claim, answer, sentAt, err := c.requestClaim(ctx, options, decisions)
+		if err != nil {
+			return nil, err
+		}
+		granted := answer
+		if err = answer.CheckAccepted(); errors.Is(err, verify.ErrClaimed) {
+			granted, err = c.findUnappliedClaim(ctx, claim, err)
+		}
+		if err == nil {
+			err = c.checkAfterClaim(ctx, options, decisions, answer)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if time.Since(sentAt) <= maxClaimAge {
+			return granted, nil
+		}
 	}
-	granted := answer
-	if err = answer.CheckAccepted(); errors.Is(err, verify.ErrClaimed) {
-		granted, err = c.findUnappliedClaim(ctx, claim, err)
-	}
-	if err == nil {
-		err = c.checkAfterClaim(ctx, options, decisions, answer)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return granted, nil
 }
 
-// requestClaim checks the decisions, and returns a claim on them with the log's answer, which may be a denial.
-func (c *Client) requestClaim(ctx context.Context, options verify.GateOptions, decisions []*verify.Decision) (*pb.Claim, *verify.Decision, error) {
+// requestClaim checks the decisions, and returns a claim on them with the log's answer, which may be a denial, and is later than sentAt.
+func (c *Client) requestClaim(ctx context.Context, options verify.GateOptions, decisions []*verify.Decision) (_ *pb.Claim, answer *verify.Decision, sentAt time.Time, _ error) {
 	var indexes []uint64
 	for _, decision := range decisions {
 		indexes = append(indexes, decision.Index)
 	}
-	claim, err := c.buildClaim(pb.ClaimKind_CLAIM_KIND_ACQUIRE, cmp.Or(options.ClaimID, rand.Text()), "", indexes)
+	claim, err := c.buildClaim(pb.ClaimKind_CLAIM_KIND_ACQUIRE, options.ClaimID, "", indexes)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, sentAt, err
 	}
 	if err := c.checkBeforeClaim(ctx, options, decisions); err != nil {
-		return nil, nil, err
+		return nil, nil, sentAt, err
 	}
-	answer, err := c.submitClaim(ctx, claim)
-	if err != nil {
-		return nil, nil, fmt.Errorf("claim with ID %q: %w", claim.GetClaimId(), err)
+	sentAt = time.Now()
+	if answer, err = c.submitClaim(ctx, claim); err != nil {
+		return nil, nil, sentAt, fmt.Errorf("claim with ID %q: %w", claim.GetClaimId(), err)
 	}
-	return claim, answer, nil
+	return claim, answer, sentAt, nil
 }
 
 func (c *Client) checkBeforeClaim(ctx context.Context, options verify.GateOptions, decisions []*verify.Decision) error {

@@ -1,8 +1,11 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -44,5 +47,42 @@ func TestReadLogRefusesAPageOfARetiredCommittee(t *testing.T) {
 	require.NoError(t, c.verifier.AddEpochs(next.Log.ListEpochProofs()...))
 	if resources, err := collectResources(c.ReadLog(newContext(t, unansweredTimeout), 0)); resources != "" || err == nil {
 		t.Errorf("read %q with error %v, expected only an error", resources, err)
+	}
+}
+
+func TestLateGrantPassesOnlyIfALaterAnswerConfirmsIt(t *testing.T) {
+	options := verify.GateOptions{AllowSimulation: true, ClaimID: "run"}
+	for name, claimChange := range map[string]func(*Client, *verify.Decision) error{
+		"repeatable": func(c *Client, commit *verify.Decision) error {
+			return getError(c.ClaimChanges(context.Background(), options, commit))
+		},
+		"once": func(c *Client, commit *verify.Decision) error {
+			return getError(c.ClaimOnce(context.Background(), options, commit))
+		},
+		"exclusive": func(c *Client, commit *verify.Decision) error {
+			return getError(c.ClaimExclusively(context.Background(), options, commit, nil, ""))
+		},
+	} {
+		for _, test := range []struct {
+			delay       time.Duration
+			laterDenial pb.ClaimDenial
+			passes      bool
+		}{
+			{19 * time.Second, pb.ClaimDenial_CLAIM_DENIAL_EXPIRED, true},
+			{21 * time.Second, pb.ClaimDenial_CLAIM_DENIAL_EXPIRED, false},
+			{21 * time.Second, pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED, name != "exclusive"},
+		} {
+			synctest.Test(t, func(t *testing.T) {
+				shared, delay := newMockLog("a"), test.delay
+				c, _ := newInProcessCluster(shared, alterResponse(func(*pb.SubmitClaimResponse) {
+					time.Sleep(delay)
+					shared.claimDenial, delay = test.laterDenial, 0
+				}))
+				commit := &verify.Decision{Outcome: pb.Outcome_OUTCOME_COMMITTED, Configuration: getFixture().Log, Entry: &pb.Entry{LedgerTimeMs: time.Now().UnixMilli()}}
+				if err := claimChange(c, commit); (err == nil) != test.passes {
+					t.Errorf("%s: the error is %v with %+v", name, err, test)
+				}
+			})
+		}
 	}
 }

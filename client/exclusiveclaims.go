@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -44,13 +45,17 @@ func (c *Client) ClaimExclusively(ctx context.Context, options verify.GateOption
 	if err := c.checkBeforeClaim(ctx, options, decisions); err != nil {
 		return nil, err
 	}
+	sentAt := time.Now()
 	answer, err := c.SubmitExclusiveClaim(ctx, request)
 	if err != nil {
 		return nil, fmt.Errorf("claim with ID %q: %w", options.ClaimID, err)
 	} else if err := answer.CheckAccepted(); err != nil {
 		return answer, err
 	}
-	return answer, c.checkAfterClaim(ctx, options, decisions, answer)
+	if err = c.checkAfterClaim(ctx, options, decisions, answer); err == nil && decision != nil && time.Since(sentAt) > maxClaimAge {
+		err = fmt.Errorf("the grant of claim ID %q took more than %v, so entry %d may have been withdrawn since", options.ClaimID, maxClaimAge, decision.Index)
+	}
+	return answer, err
 }
 
 // RecordExclusiveResult is RecordResult for the last grant of an exclusive claim ID. Unlike that, it needs no entry index, and a failure is final.

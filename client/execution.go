@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -64,14 +66,18 @@ func (c *Client) checkIdempotencyKey(decision *verify.Decision, key string) erro
 // ClaimOnce claims a verified decision. Apply its change only if the error is nil. Unlike ClaimChanges, it returns verify.ErrClaimed
 // for a repeated options.ClaimID too, so at most one call passes. It returns the log's answer even with an error, if there is one.
 func (c *Client) ClaimOnce(ctx context.Context, options verify.GateOptions, decision *verify.Decision) (*verify.Decision, error) {
-	_, answer, err := c.requestClaim(ctx, options, []*verify.Decision{decision})
+	options.ClaimID = cmp.Or(options.ClaimID, rand.Text())
+	_, answer, sentAt, err := c.requestClaim(ctx, options, []*verify.Decision{decision})
 	if err != nil {
 		return nil, err
 	}
 	if err := answer.CheckAccepted(); err != nil {
 		return answer, err
 	}
-	return answer, c.checkAfterClaim(ctx, options, []*verify.Decision{decision}, answer)
+	if err = c.checkAfterClaim(ctx, options, []*verify.Decision{decision}, answer); err == nil && time.Since(sentAt) > maxClaimAge {
+		_, err = c.ClaimChanges(ctx, options, decision)
+	}
+	return answer, err
 }
 
 // checkAfterClaim repeats the checks of the decisions, because the answer can reveal a later epoch, or a local clock that is behind.

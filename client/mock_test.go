@@ -53,11 +53,12 @@ func newRequest(resource string) Request {
 
 // mockLog is the replicated state of mock validators. It signs checkpoints with the fixture's keys.
 type mockLog struct {
-	mutex    sync.Mutex
-	tree     *testonly.Tree
-	entries  []*pb.Entry
-	evidence []*pb.Evidence
-	pending  map[signing.Digest]pb.ProposalState
+	mutex       sync.Mutex
+	tree        *testonly.Tree
+	entries     []*pb.Entry
+	evidence    []*pb.Evidence
+	pending     map[signing.Digest]pb.ProposalState
+	claimDenial pb.ClaimDenial
 }
 
 func newMockLog(resources ...string) *mockLog {
@@ -251,14 +252,19 @@ func (v *mockValidator) GetDecision(ctx context.Context, request *pb.GetDecision
 	return serveRequest(ctx, v, request, v.log.GetDecision)
 }
 
-// SubmitClaim accepts each claim.
-func (v *mockValidator) SubmitClaim(_ context.Context, request *pb.SubmitClaimRequest) (*pb.SubmitClaimResponse, error) {
-	v.log.mutex.Lock()
-	entry := &pb.Entry{Version: signing.FormatVersion, Index: v.log.tree.Size(), Epoch: 1, Height: 2, Claim: &pb.ClaimRecord{Claim: request.GetSignedClaim().GetClaim()}}
-	v.log.entries, v.log.evidence = append(v.log.entries, entry), append(v.log.evidence, nil)
-	v.log.tree.AppendData(signing.Marshal(entry))
-	v.log.mutex.Unlock()
-	return &pb.SubmitClaimResponse{Certificate: v.log.buildReceipt(entry.GetIndex())}, nil
+// SubmitClaim answers each claim with claimDenial.
+func (l *mockLog) SubmitClaim(_ context.Context, request *pb.SubmitClaimRequest) (*pb.SubmitClaimResponse, error) {
+	l.mutex.Lock()
+	record := &pb.ClaimRecord{Claim: request.GetSignedClaim().GetClaim(), Denial: l.claimDenial}
+	entry := &pb.Entry{Version: signing.FormatVersion, Index: l.tree.Size(), Epoch: 1, Height: 2, Claim: record}
+	l.entries, l.evidence = append(l.entries, entry), append(l.evidence, nil)
+	l.tree.AppendData(signing.Marshal(entry))
+	l.mutex.Unlock()
+	return &pb.SubmitClaimResponse{Certificate: l.buildReceipt(entry.GetIndex())}, nil
+}
+
+func (v *mockValidator) SubmitClaim(ctx context.Context, request *pb.SubmitClaimRequest) (*pb.SubmitClaimResponse, error) {
+	return serveRequest(ctx, v, request, v.log.SubmitClaim)
 }
 
 func (v *mockValidator) GetConfiguration(context.Context, *pb.GetConfigurationRequest) (*pb.GetConfigurationResponse, error) {

@@ -1,5 +1,6 @@
 // Usage: check-claims.js CLUSTER_DIRECTORY, in a project that has installed the package. Claims the examples of `declog dev`, and compares with declog on PATH.
 import assert from 'node:assert/strict';
+import {execFileSync} from 'node:child_process';
 import {Client} from 'declog-verifier/client';
 import {options, readRequest, runDeclog} from './check-cluster.js';
 
@@ -45,3 +46,28 @@ const approval = {change: escalation.change, receipt: (await client.getResolutio
 await assert.rejects(client.claimChanges([approval], gateOptions), {code: 'resolution'});
 const restriction = runDeclog(`restrictions place ${escalation.change.resource} --reason freeze ${operatorKeys}`);
 await assert.rejects(client.claimChanges([approval], {...gateOptions, acceptResolution: true}), {code: 'restricted', message: new RegExp(`because of entry ${restriction.index}$`)});
+
+/** @param {string} idempotencyKey */
+async function commitWithKey(idempotencyKey) {
+  const request = {...readRequest('commit'), idempotencyKey};
+  return {...await client.submit(request), change: request.change};
+}
+
+// The first answer to a claim seems 30 s old, and operators may have withdrawn the commit meanwhile.
+const readMonotonicClock = performance.now;
+for (const isWithdrawn of [false, true]) {
+  const late = await commitWithKey(`late-${isWithdrawn}`);
+  let readCount = 0;
+  performance.now = () => {
+    if (++readCount === 2 && isWithdrawn) runDeclog(`withdraw ${late.index} --reason harmful --key operators/operator-0.key`);
+    return readCount === 1 ? 0 : 30_000;
+  };
+  const result = await client.claimChanges([late], {allowSimulation: true}).then(({index}) => runDeclog(`get ${index}`).outcome, ({code}) => code);
+  performance.now = readMonotonicClock;
+  assert.equal(result, isWithdrawn ? 'withdrawn' : 'claimed');
+}
+
+// Only the answer to the first claim reveals that the signers of both receipts have retired.
+const beforeRotation = [await commitWithKey('rotation-1'), await commitWithKey('rotation-2')];
+execFileSync('declog', ['member', 'simulate', '--dir', '.', '--rotate', 'validator-03']);
+for (const authorization of beforeRotation) await client.claimChanges([authorization], {allowSimulation: true});

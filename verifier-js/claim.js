@@ -40,7 +40,7 @@ export function checkAuthorization({index, outcome, change: decidedChange, simul
   if (!['committed', 'resolved_approved'].includes(outcome)) throw new GateError('not_committed', `entry ${index} has the outcome ${outcome}`);
   if (simulation && !options.allowSimulation) throw new GateError('simulation', `entry ${index} is from a simulation log, and allowSimulation is not set`);
   if (JSON.parse(decidedChange.content).terraform?.plan !== undefined) throw new GateError('partial_plan', `entry ${index} belongs to a Terraform plan, which only declog gate can claim`);
-  if (executeByMs === 0) throw new GateError('retired_epoch', `a retired committee signed the receipt of entry ${index}, or it does not prove its waiver; submit the same request again for a current one`);
+  if (executeByMs === 0) throw new GateError('retired_epoch', `a retired committee signed the receipt of entry ${index}, or it does not prove its waiver`);
   if (nowMs > executeByMs) throw new GateError('expired', `entry ${index} had to be applied by ${new Date(executeByMs).toISOString()}`);
   if (nowMs < notBeforeMs) throw new GateError('clock_skew', `entry ${index} is dated too far after the local time ${new Date(nowMs).toISOString()}`);
 }

@@ -9,7 +9,7 @@ import {followEpochs} from './epochs.js';
 import {Pin} from './pin.js';
 import {hashMessage, requireCondition} from './primitives.js';
 import {buildProposal, signProposal} from './proposal.js';
-import {decodeMessage} from './protobuf.js';
+import {decodeMessage, encodeMessage} from './protobuf.js';
 import {verifyClaimAnswer, verifyReceipt} from './receipt.js';
 
 /** @import {Message} from './protobuf.js' */
@@ -21,6 +21,8 @@ export {APIError, GateError};
 /** These end a call once more validators than may lie have returned the same one. */
 const finalCodes = ['invalid_argument', 'permission_denied', 'already_exists', 'aborted', 'not_found', 'memory_budget', 'forked', 'checkpoint_expired'];
 const [defaultTimeoutMs, requestTimeoutMs, handshakeTimeoutMs, minBackoffMs, maxBackoffMs] = [300_000, 15_000, 3000, 50, 5000];
+/** Bounds the time from sending a claim to a pass. A retry gets the first answer, which knows of no later withdrawal or restriction. */
+const maxClaimAgeMs = 20_000;
 /** After a timeout, an upload extends the next request's by at most its time at this rate, up to the time after which validators end it. */
 const [minUploadBytesPerMs, maxUploadMs] = [64, 60_000];
 
@@ -100,15 +102,40 @@ export class Client {
    */
   async claimChanges(authorizations, options = {}, timeoutMs = defaultTimeoutMs) {
     requireCondition(authorizations.length > 0, 'authorizations is empty');
-    const checkAuthorizations = (/** @type {number} */ nowMs) => authorizations.map(({change, receipt}) => {
-      const decision = verifyReceipt(this.#options.genesis, receipt, this.knownEpochs);
-      const notBeforeMs = decodeMessage('Certificate', receipt).entry.ledger_time_ms - this.#getParameters().max_proposal_lifetime_ms / 2n;
-      checkAuthorization(decision, change, options, nowMs, Number(notBeforeMs));
+    const deadlineMs = Date.now() + timeoutMs;
+    const receipts = authorizations.map(({receipt}) => receipt);
+    const checkReceipt = (/** @type {number} */ position, /** @type {number} */ nowMs) => {
+      const decision = verifyReceipt(this.#options.genesis, receipts[position], this.knownEpochs);
+      const notBeforeMs = decodeMessage('Certificate', receipts[position]).entry.ledger_time_ms - this.#getParameters().max_proposal_lifetime_ms / 2n;
+      checkAuthorization(decision, authorizations[position].change, options, nowMs, Number(notBeforeMs));
       return decision.index;
-    });
-    const holder = {claimId: options.claimId ?? randomUUID(), indexes: checkAuthorizations(Date.now())};
-    const entry = await this.#submitClaim(buildClaim('ACQUIRE', this.#options.client, holder), timeoutMs, authorizations.map(({receipt}) => receipt));
-    checkAuthorizations(Math.max(Date.now(), Number(entry.ledger_time_ms))); // The answer can reveal a later epoch, or a local clock that is behind.
+    };
+    const checkAuthorizations = async (/** @type {number} */ minTimeMs) => {
+      const indexes = [];
+      for (const position of receipts.keys()) {
+        try {
+          indexes.push(checkReceipt(position, Math.max(Date.now(), minTimeMs)));
+        } catch (error) {
+          if (!(error instanceof GateError) || error.code !== 'retired_epoch') throw error;
+          receipts[position] = await this.#renewReceipt(receipts[position], deadlineMs);
+          indexes.push(checkReceipt(position, Math.max(Date.now(), minTimeMs)));
+        }
+      }
+      return indexes;
+    };
+    const holder = {claimId: options.claimId ?? randomUUID(), indexes: await checkAuthorizations(0)};
+    const requestAnswer = () => this.#requestClaimAnswer(buildClaim('ACQUIRE', this.#options.client, holder), deadlineMs, receipts);
+    let sentAtMs = performance.now();
+    const entry = await requestAnswer();
+    if (entry.claim.denial !== 'CLAIM_DENIAL_UNSPECIFIED') throw buildDenialError(entry.claim);
+    for (let answer = entry; ;) {
+      await checkAuthorizations(Number(answer.ledger_time_ms)); // The answer can reveal a later epoch, or a local clock that is behind.
+      if (performance.now() - sentAtMs <= maxClaimAgeMs) break;
+      // The holder's repeated claim is denied as already claimed only if nothing else forbids it.
+      sentAtMs = performance.now();
+      answer = await requestAnswer();
+      if (!['CLAIM_DENIAL_UNSPECIFIED', 'CLAIM_DENIAL_ALREADY_CLAIMED'].includes(answer.claim.denial)) throw buildDenialError(answer.claim);
+    }
     return {...holder, index: Number(entry.index)};
   }
 
@@ -119,20 +146,40 @@ export class Client {
    */
   async recordResult(claim, {isApplied, note}, timeoutMs = defaultTimeoutMs) {
     requireCondition(typeof isApplied === 'boolean', `isApplied is ${isApplied}, expected true or false`);
-    return Number((await this.#submitClaim(buildClaim(isApplied ? 'APPLIED' : 'FAILED', this.#options.client, claim, note), timeoutMs)).index);
+    const entry = await this.#requestClaimAnswer(buildClaim(isApplied ? 'APPLIED' : 'FAILED', this.#options.client, claim, note), Date.now() + timeoutMs);
+    if (entry.claim.denial !== 'CLAIM_DENIAL_UNSPECIFIED') throw buildDenialError(entry.claim);
+    return Number(entry.index);
   }
 
   /**
-   * Returns the entry that accepts claim. Every retry has the same nonce, so it gets the same answer.
+   * Returns the current committee's receipt of the entry in receipt, because retired keys can sign any entry.
+   * @param {unknown} receipt
+   * @param {number} deadlineMs
+   */
+  async #renewReceipt(receipt, deadlineMs) {
+    const {entry} = decodeMessage('Certificate', receipt);
+    const renewed = await this.#requestReceipt('GetDecision', () => ({index: entry.index}), (candidate) => {
+      verifyReceipt(this.#options.genesis, candidate, this.knownEpochs);
+      const certificate = decodeMessage('Certificate', candidate);
+      requireCondition(certificate.entry.index === entry.index && certificate.checkpoint.header.epoch > this.knownEpochs.length, `the receipt is not a current one of entry ${entry.index}`);
+      return {currentEntry: certificate.entry};
+    }, deadlineMs);
+    if (!encodeMessage('Entry', renewed.currentEntry).equals(encodeMessage('Entry', entry))) {
+      throw new GateError('retired_epoch', `a retired committee signed the receipt, and the log has another entry at index ${entry.index}`);
+    }
+    return renewed.receipt;
+  }
+
+  /**
+   * Returns the entry that answers claim, which may be a denial. Every retry has the same nonce, so it gets the same answer.
    * @param {Message} claim
-   * @param {number} timeoutMs
+   * @param {number} deadlineMs
    * @param {unknown[]} namedReceipts verified receipts of the entries that claim names
    */
-  async #submitClaim(claim, timeoutMs, namedReceipts = []) {
+  async #requestClaimAnswer(claim, deadlineMs, namedReceipts = []) {
     const buildMessage = () => ({signed_claim: signClaim(this.#logId, this.#key, claim, this.#getExpiryMs())});
     const verifyAnswer = (/** @type {unknown} */ receipt) => ({entry: verifyClaimAnswer(this.#options.genesis, receipt, this.knownEpochs, claim)});
-    const {entry} = await this.#requestReceipt('SubmitClaim', buildMessage, verifyAnswer, Date.now() + timeoutMs, namedReceipts);
-    if (entry.claim.denial !== 'CLAIM_DENIAL_UNSPECIFIED') throw buildDenialError(entry.claim);
+    const {entry} = await this.#requestReceipt('SubmitClaim', buildMessage, verifyAnswer, deadlineMs, namedReceipts);
     return entry;
   }
 

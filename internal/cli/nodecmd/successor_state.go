@@ -81,13 +81,22 @@ func (p *predecessorState) checkOperators() error {
 
 // buildConfiguration returns the surviving configuration with all that is known of later ones. Each of members updates the validator with its name.
 func (p *predecessorState) buildConfiguration(members []*pb.Validator) (*pb.Configuration, error) {
-	configuration, committee := proto.CloneOf(p.surviving.Log.Configuration), p.latest
+	surviving := p.surviving
+	if surviving.Log.NeedsUpgrade() { // A successor cannot have protocol version 1.
+		var err error
+		if surviving, err = surviving.ApplyOperations(surviving.ListUpgradeOperations()...); err != nil {
+			return nil, fmt.Errorf("upgrade the surviving configuration: %w", err)
+		}
+	}
+	configuration, committee := proto.CloneOf(surviving.Log.Configuration), p.latest
 	if p.latestEpoch.GetEpoch() > committee.GetEpoch() {
 		committee = p.latestEpoch
 	}
 	configuration.Operators, configuration.Validators = p.latest.Configuration.GetOperators(), slices.Clone(committee.Validators)
 	if committee.GetEpoch() > p.surviving.Log.GetEpoch() {
-		configuration.ByzantineCount, configuration.Parameters = uint32(committee.ByzantineCount), committee.Parameters
+		if configuration.ByzantineCount = uint32(committee.ByzantineCount); !committee.NeedsUpgrade() {
+			configuration.Parameters = committee.Parameters
+		}
 	}
 	for _, member := range members {
 		index, isFound := committee.FindValidatorByName(member.GetName())

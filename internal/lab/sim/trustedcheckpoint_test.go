@@ -205,3 +205,25 @@ func TestValidatorOlderThanRetentionJoinsOnlyWithEmptyDirectories(t *testing.T) 
 		}
 	})
 }
+
+// Formatting from the data refuses a state that lists a trusted checkpoint.
+func TestValidatorThatCannotVoteRecordsThatItHasRegainedItsEntries(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, snapshotInterval: 512})
+		request, n := s.submit(requestOptions{}), s.nodes[1]
+		s.runUntil(commitDeadline, 100*time.Microsecond, func() error {
+			if request.receipt == nil || n.readDurableSafetyFile().GetCertificates().GetHighestCertificate().GetHeader().GetCheckpoint().GetLogSize() == 0 {
+				return errors.New("the safety file has no entry")
+			}
+			return nil
+		})
+		applyFault(s.nodes, (*node).kill, nil)
+		n.eraseDisk()
+		applyFault(s.listOthers([]*node{n}), (*node).eraseSafetyFile, nil)
+		applyFault(s.nodes, (*node).start, nil)
+		s.runFor(10 * time.Second)
+		if logSize, trusted := n.process.store.GetLogSize(), n.readDurableSafetyFile().GetTrustedCheckpoints(); logSize != 1 || len(trusted) > 0 {
+			s.failf("the validator has %d entries and the trusted checkpoints %v, expected 1 and none", logSize, trusted)
+		}
+	})
+}

@@ -52,6 +52,8 @@ type Core struct {
 	isResigned bool
 	// hasDiverged is set with the Halt effect.
 	hasDiverged bool
+	// hasStoredTrusted reports that the stored state lists a trusted checkpoint.
+	hasStoredTrusted bool
 	// forkError is set by the proof of a second history with earlier views, and cleared by the next new checkpoint.
 	forkError    error
 	forkProvedAt time.Duration
@@ -112,6 +114,7 @@ func (c *Core) Tick(now time.Duration, demand Demand) (next time.Duration) {
 	if c.advanceFetch(); c.hasDiverged {
 		return c.nextTick
 	}
+	c.persistDroppedTrusted()
 	c.advanceRecovery()
 	c.advanceExecutor()
 	c.advanceVoter()
@@ -208,6 +211,7 @@ func (c *Core) isLeader() bool { return c.getLeader(c.term) == c.config.Self }
 // persistState writes the safety state and returns the token of the write.
 func (c *Core) persistState() uint64 {
 	c.lastToken++
+	c.hasStoredTrusted = len(c.trusted) > 0
 	c.latency.startSync(c.now, c.lastToken)
 	effect := Persist{State: c.GetSafetyState(), Token: c.lastToken, MaySign: c.recovery.isComplete}
 	if c.recovery.file.hasAllVotes() {

@@ -59,6 +59,7 @@ func (c *Core) restoreState(state *pb.SafetyState) {
 	if state.GetEpoch() != c.committee.Epoch {
 		return
 	}
+	c.hasStoredTrusted = c.hasStoredTrusted || len(state.GetTrustedCheckpoints()) > 0
 	certificates := state.GetCertificates()
 	c.adoptQuorumCertificate(identifyCertificate(c.committee, certificates.GetHighestCertificate()))
 	c.adoptTimeoutCertificate(certificates.GetTimeoutCertificate())

@@ -66,3 +66,10 @@ func (c *Core) compareTrusted(executed *pb.Checkpoint) bool {
 func (c *Core) dropTrusted(maxLogSize uint64) {
 	c.trusted = slices.DeleteFunc(slices.Clone(c.trusted), func(trusted *pb.Checkpoint) bool { return trusted.GetLogSize() <= maxLogSize })
 }
+
+// persistDroppedTrusted records that the log has reached each trusted checkpoint. A replica that cannot vote persists nothing else.
+func (c *Core) persistDroppedTrusted() {
+	if c.hasStoredTrusted && len(c.trusted) == 0 && !c.config.IsReadOnly {
+		c.persistState()
+	}
+}

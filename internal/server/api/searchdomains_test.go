@@ -1,24 +1,15 @@
 package api_test
 
 import (
-	"context"
-	"crypto/tls"
 	"net/http"
-	"net/http/httptest"
 	"slices"
-	"strconv"
 	"testing"
-
-	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
-	"github.com/pilgrim-cloud/declog/internal/net/identity"
-	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
-	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -68,16 +59,10 @@ func TestLiarHidesNoResultOfASearchByDomain(t *testing.T) {
 	relayProcedure(handlers, declogv1connect.DecisionServiceProveConsistencyProcedure, honest.ProveConsistency, func(*pb.ProveConsistencyResponse) {})
 	relayProcedure(handlers, declogv1connect.DecisionServiceSearchProcedure, honest.Search, func(r *pb.SearchResponse) { removeRoutes(r.GetCertificates()...) })
 	relayProcedure(handlers, declogv1connect.DecisionServiceGetDecisionProcedure, honest.GetDecision, func(r *pb.GetDecisionResponse) { removeRoutes(r.GetCertificate()) })
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		response.Header().Set(rpc.ProtocolVersionHeader, strconv.Itoa(signing.ProtocolVersion))
-		handlers.ServeHTTP(response, request)
-	}))
-	server.TLS, server.EnableHTTP2 = &tls.Config{Certificates: require.Value(identity.NewClientConfig(c.ValidatorKeys[0], nil)).Certificates}, true
-	server.StartTLS()
-	t.Cleanup(server.Close)
+	liar := c.startRelay(t, handlers)
 	for range 16 { // Each client orders the answers at random.
 		var indexes []uint64
-		misled := c.newClient(t, genesistest.ClientName, server.Listener.Addr().String(), c.endpoints[1])
+		misled := c.newClient(t, genesistest.ClientName, liar, c.endpoints[1])
 		for decision, err := range misled.Search(c.ctx, &pb.SearchQuery{Domain: "access", IncludesUnmatched: true}, 0) {
 			indexes = append(indexes, require.Value(decision, err).Index)
 		}
@@ -85,15 +70,4 @@ func TestLiarHidesNoResultOfASearchByDomain(t *testing.T) {
 			t.Fatalf("the search found %v, expected %v", indexes, expected)
 		}
 	}
-}
-
-// relayProcedure answers procedure with the altered responses of call.
-func relayProcedure[Request, Response any](handlers *http.ServeMux, procedure string, call func(context.Context, *Request) (*Response, error), alter func(*Response)) {
-	handlers.Handle(procedure, connect.NewUnaryHandlerSimple(procedure, func(ctx context.Context, request *Request) (*Response, error) {
-		response, err := call(ctx, request)
-		if err == nil {
-			alter(response)
-		}
-		return response, err
-	}))
 }
