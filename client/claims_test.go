@@ -60,7 +60,7 @@ func TestLateGrantPassesOnlyIfALaterAnswerConfirmsIt(t *testing.T) {
 			return getError(c.ClaimOnce(context.Background(), options, commit))
 		},
 		"exclusive": func(c *Client, commit *verify.Decision) error {
-			return getError(c.ClaimExclusively(context.Background(), options, commit, nil, ""))
+			return getError(c.ClaimExclusively(context.Background(), options, commit, ExclusiveClaim{}))
 		},
 	} {
 		for _, test := range []struct {

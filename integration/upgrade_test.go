@@ -70,7 +70,7 @@ func TestUpgrade(t *testing.T) {
 		}
 		c.runCommand(recoverArguments)
 		c.runCommand("verify recovered/0/0.json --genesis cluster/genesis.json")
-		c.runCommand("successor --genesis cluster/genesis.json --receipt observed/certificates/genesis-commit-receipt.json --output successor.json" +
+		c.runCommand("successor --genesis cluster/genesis.json --receipt observed/certificates/genesis-commit-receipt.json --allow-unproven-operators --output successor.json" +
 			strings.TrimPrefix(operatorFlags, clientFlags))
 		c.runCommand("redact 0 --all-items --to 0" + operatorFlags)
 		if output := c.runCommand("audit" + clientFlags); !strings.Contains(output, "entry 0 is redacted") {

@@ -13,7 +13,9 @@ Both transfers had fixed timeouts: 700 ms for up to 2 MiB of blocks, and about 8
 ## Fix
 
 - A block request has `max_bytes`, at first 128 KiB. It grows up to four times after a quick response and halves after a late one. After a late single block that exceeds it, the next timeout is twice that response's time. Silence changes nothing, so a partition does not slow the recovery from it.
-- The timeout of a shard repair lets the shards of all peers arrive at 1 Mbit/s. The review proposed to double it after each failure, but each failed attempt leaves the link full for the next one.
+- The repair of a bundle of 1 MiB or more assumes 1 MiB/s: it hedges after the bundle's transfer time at that rate, and ends after three of them. After a timeout it assumes 64 KiB/s, until a quick repair. Halving the rate at each timeout was tried: at 1 Mbit/s, each attempt left more bytes queued than the next one could wait for, and 27 requests gave no shard.
+
+The first attempt kept the quick hedges, and only let the pull last until all shards could arrive at 1 Mbit/s. It passed its test and failed the script: six parallel responses overflowed the link's queue, connections ended, and the pull then waited minutes for responses that were lost.
 
 ## Tests
 
@@ -23,4 +25,6 @@ The scripts are `core/slow-link-catch-up-stalls-commits` and `core/slow-link-nev
 ## Cost
 
 The peer protocol gains `BlockRequest.max_bytes`. A fast link needs two round trips to reach the full size, and a round trip above half of the leader timeout keeps the first size.
-A repair on a slow link still receives every peer's shard, about three times the bundle. If its requests are lost, the repair of a bundle of 16 MiB is repeated only after about 6 minutes.
+A silent holder delays the repair of a large bundle by one second for each MiB, also on a fast link, and by 16 s after a timeout.
+
+On a loaded machine, the first script once took 25 s. Four later runs took 5.3 to 9.9 s, and three of the second 39 to 56 s.

@@ -13,6 +13,9 @@ Admission charged a request for its body. Two bytes can decode to a struct of ab
 
 Reserving the worst size for submissions too was rejected on paper: a client's limit of 32 MiB would then admit 16 uploads of 50 KB at a time.
 
+A model that tested the fix found a regression: an action over gRPC declares no length, and reserved the client's whole limit, so any other request of that client blocked it. A largest action did so too.
+Such a body now reserves as it arrives, and no reservation exceeds 5/8 of the limit (`TestActionOfAnySizeAndProtocolIsReadBesideAnotherRequestOfItsClient`).
+
 ## Tests
 
 `TestActionIsChargedForItsDecodedSizeBeforeItIsRead` and `TestWaitingRequestIsChargedForItsDecodedSize`, each with a twin of few fields. The script is `api/reviewer-exhausts-memory-of-validator`.

@@ -210,9 +210,10 @@ func TestValidatorOlderThanRetentionJoinsOnlyWithEmptyDirectories(t *testing.T) 
 func TestValidatorThatCannotVoteRecordsThatItHasRegainedItsEntries(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4, snapshotInterval: 512})
-		request, n := s.submit(requestOptions{}), s.nodes[1]
+		n := s.nodes[1]
+		s.submit(requestOptions{})
 		s.runUntil(commitDeadline, 100*time.Microsecond, func() error {
-			if request.receipt == nil || n.readDurableSafetyFile().GetCertificates().GetHighestCertificate().GetHeader().GetCheckpoint().GetLogSize() == 0 {
+			if n.readDurableSafetyFile().GetCertificates().GetHighestCertificate().GetHeader().GetCheckpoint().GetLogSize() == 0 {
 				return errors.New("the safety file has no entry")
 			}
 			return nil

@@ -191,12 +191,9 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 	}
 	defer lease.close()
 	// Only an action may have so many fields that concurrent decoding alone would exhaust the memory.
-	if procedure == declogv1connect.DecisionServiceSubmitActionProcedure {
-		bodyBytes := request.ContentLength
-		if bodyBytes < 0 {
-			bodyBytes = maxBytes
-		}
-		if err := lease.reserveBytes(rpc.EstimateDecodedActionBytes(bodyBytes)); err != nil {
+	isAction := procedure == declogv1connect.DecisionServiceSubmitActionProcedure
+	if isAction && request.ContentLength > 0 {
+		if err := lease.reserveBytes(rpc.EstimateDecodedActionBytes(request.ContentLength)); err != nil {
 			return err
 		}
 	}
@@ -205,7 +202,7 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 		sendProgress: func(progress rpc.Progress) { rpc.SendProgress(response, request, progress) },
 	}))
 	if request.ContentLength < 0 { // gRPC declares no length. net/http enforces a declared one.
-		request.Body = &meteredBody{ReadCloser: request.Body, lease: lease, maxBytes: maxBytes}
+		request.Body = &meteredBody{ReadCloser: request.Body, lease: lease, maxBytes: maxBytes, isAction: isAction}
 	}
 	a.next.ServeHTTP(response, request)
 	return nil
@@ -232,6 +229,7 @@ type meteredBody struct {
 	io.ReadCloser
 	lease               *lease
 	readBytes, maxBytes int64
+	isAction            bool
 }
 
 func (b *meteredBody) Read(buffer []byte) (int, error) {
@@ -241,6 +239,11 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 	}
 	if leaseErr := b.lease.addBytes(int64(byteCount)); leaseErr != nil {
 		return 0, leaseErr
+	}
+	if b.isAction && byteCount > 0 {
+		if leaseErr := b.lease.reserveBytes(rpc.EstimateDecodedActionBytes(b.readBytes)); leaseErr != nil {
+			return 0, leaseErr
+		}
 	}
 	return byteCount, err
 }

@@ -4,7 +4,10 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"strings"
 	"testing"
+
+	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
@@ -69,5 +72,29 @@ func TestActionIsChargedForItsDecodedSizeBeforeItIsRead(t *testing.T) {
 	smallCount := cluster.stallUploads(t, genesistest.ClientName, declogv1connect.DecisionServiceSubmitActionProcedure, 8<<10)
 	if largeCount != 1 || smallCount < 16 {
 		t.Errorf("%d large and %d small actions are admitted at once, expected 1 and at least 16", largeCount, smallCount)
+	}
+}
+
+func TestActionOfAnySizeAndProtocolIsReadBesideAnotherRequestOfItsClient(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 4)
+	body, writer := io.Pipe()
+	defer writer.Close()
+	isAdmitted := make(chan bool)
+	ctx := httptrace.WithClientTrace(cluster.ctx, &httptrace.ClientTrace{Got100Continue: func() { close(isAdmitted) }})
+	request := require.Value(http.NewRequestWithContext(ctx, http.MethodPost, "https://"+cluster.endpoints[0]+declogv1connect.DecisionServiceGetStatusProcedure, body))
+	request.ContentLength, request.Header = 1000, http.Header{"Content-Type": {"application/proto"}, "Expect": {"100-continue"}}
+	httpClient := newHTTPClient(t, newTLSConfig("operator"), true)
+	go func() {
+		if response, err := httpClient.Do(request); err == nil {
+			defer response.Body.Close()
+		}
+	}()
+	<-isAdmitted
+	for _, options := range [][]connect.ClientOption{nil, {connect.WithGRPC()}} {
+		for _, reasonBytes := range []int{10, 300 << 10} {
+			malformed := &pb.SubmitActionRequest{SignedAction: &pb.SignedAction{Action: &pb.Action{Reason: strings.Repeat("a", reasonBytes)}}}
+			requireCode(t, "malformed action", getError(connectAs(t, "operator", cluster.endpoints[0], options...).SubmitAction(cluster.ctx, malformed)), connect.CodeInvalidArgument)
+		}
 	}
 }

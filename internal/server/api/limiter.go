@@ -132,6 +132,7 @@ func (l *lease) addBytes(byteCount int64) error {
 }
 
 // reserveBytes is addBytes for the memory of the decoded request. It replaces the amount of an earlier call.
+// It takes at most 5/8 of the client's limit, so the largest request runs singly, but beside the client's small ones.
 func (l *lease) reserveBytes(byteCount int64) error {
 	l.limiter.mutex.Lock()
 	defer l.limiter.mutex.Unlock()
@@ -140,7 +141,7 @@ func (l *lease) reserveBytes(byteCount int64) error {
 	}
 	l.record(usage{byteCount: -l.reservedBytes})
 	heldBytes := l.held.byteCount
-	err := l.increase(usage{byteCount: byteCount})
+	err := l.increase(usage{byteCount: min(byteCount, l.limiter.clientLimit.byteCount/8*5)})
 	l.reservedBytes = l.held.byteCount - heldBytes
 	return err
 }

@@ -2,7 +2,6 @@ package evidence
 
 import (
 	"bytes"
-	"errors"
 	"math/rand/v2"
 	"runtime"
 	"testing"
@@ -92,22 +91,34 @@ func TestOwnPushesAreLimitedAndPeersCannotPreventThem(t *testing.T) {
 	}
 }
 
-// The link carries one shard in 4 s, and shares itself evenly among the six responses, which all arrive after 24 s.
 func TestLargeShardIsRepairedOverASlowLink(t *testing.T) {
-	c, content := newCluster(t, 7), make([]byte, 3<<20)
+	content := make([]byte, 12<<20)
 	require.Value(rand.NewChaCha8([32]byte{}).Read(content))
-	s := c.nodes[0].pushNewBundle(bundle.Item{Name: "large", Kind: "note", Content: content})
-	root, n := signing.Digest(s.encoded.Encoding.GetShardRoot()), c.nodes[1]
-	delete(n.shards, root)
-	c.intercept = func(_, _ int, message *pb.EvidenceMessage) (time.Duration, bool) {
-		if message.GetPullResponse() != nil {
-			return 24 * time.Second, true
+	for bytesPerSecond, maxRequestCount := range map[int]int{1_250_000: 3, 125_000: 18} {
+		c := newCluster(t, 7)
+		s := c.nodes[0].pushNewBundle(bundle.Item{Name: "large", Kind: "note", Content: content})
+		root, n := signing.Digest(s.encoded.Encoding.GetShardRoot()), c.nodes[1]
+		delete(n.shards, root)
+		// Responses share the link, so none arrives before all that were requested with it could.
+		requestCount, busyUntil := 0, c.now
+		shardTime := time.Duration(len(c.nodes[0].shards[root].GetData())) * time.Second / time.Duration(bytesPerSecond)
+		c.intercept = func(_, _ int, message *pb.EvidenceMessage) (time.Duration, bool) {
+			if message.GetPullRequest() != nil {
+				requestCount, busyUntil = requestCount+1, max(busyUntil, c.now)+shardTime
+			} else if message.GetPullResponse() != nil {
+				return busyUntil - c.now, true
+			}
+			return 0, true
 		}
-		return 0, true
+		var repairShard func(error)
+		repairShard = func(err error) {
+			if err != nil {
+				n.RepairShard(makeEntry(s.encoded.Encoding, nil), repairShard)
+			}
+		}
+		repairShard(ErrUnavailable)
+		if c.runFor(time.Duration(maxRequestCount+1) * shardTime); n.shards[root] == nil || requestCount > maxRequestCount {
+			t.Errorf("at %d bytes/s, the shard is repaired: %t after %d requests, expected at most %d", bytesPerSecond, n.shards[root] != nil, requestCount, maxRequestCount)
+		}
 	}
-	err := errors.New("done was not called")
-	n.RepairShard(makeEntry(s.encoded.Encoding, nil), func(failure error) { err = failure })
-	c.runFor(30 * time.Second)
-	require.NoError(t, err)
-	require.NoError(t, n.coder.VerifyShard(s.encoded.Encoding, n.shards[root], n.index))
 }

@@ -5,7 +5,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
-	"time"
 )
 
 // layout is the erasure code of one committee size, with the index of the shard that this validator keeps.
@@ -23,8 +22,8 @@ type codedBundle struct {
 	entryIndex *uint64
 	// hasRationales exempts the bundle from max_bundle_bytes. The ledger has validated its encoding.
 	hasRationales bool
-	// minPullTimeout, if it is longer, replaces shardPullTimeout.
-	minPullTimeout time.Duration
+	// isRepair means that no caller waits for the bundle.
+	isRepair bool
 }
 
 // newLayouts returns the layouts of the current and all earlier committees, by size.

@@ -88,8 +88,8 @@ const (
 	bundlePullTimeout     = time.Second
 	shardPullTimeout      = 8 * time.Second
 	assumedBytesPerSecond = 32 << 20
-	// minRepairBytesPerSecond is the slowest link over which the repair of a large shard succeeds at its first attempt.
-	minRepairBytesPerSecond = 125_000
+	// The repair of a bundle of at least minLargeRepairBytes assumes repairBytesPerSecond, or slowRepairBytesPerSecond after a timeout.
+	minLargeRepairBytes, repairBytesPerSecond, slowRepairBytesPerSecond = 1 << 20, 1 << 20, 64 << 10
 	// maxInboundDelay bounds the time by which late pushes extend the pull of a bundle, and the age of those pushes.
 	maxInboundDelay = 3 * time.Second
 	// maxPushWait is how long Require waits for a push that has arrived but is not yet processed.

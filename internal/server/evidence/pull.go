@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/net/hedge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -86,8 +87,24 @@ func (s *Service) pullShards(encoding codedBundle, ownShard *pb.Shard, sources [
 		}
 		return isNew
 	}
-	p := &pull{Sources: sources, MissingCount: encoding.GetDataShardCount() - len(shards), Timeout: max(shardPullTimeout, encoding.minPullTimeout)}
+	p := &pull{Sources: sources, MissingCount: encoding.GetDataShardCount() - len(shards), Timeout: shardPullTimeout}
+	// On a slow link, hedges would share it with the shards in transit and overflow its queue, so that connections end.
+	isLargeRepair, startedAt := encoding.isRepair && encoding.GetPackedSize() >= minLargeRepairBytes, s.config.Scheduler.GetElapsed()
+	transferTime := time.Duration(encoding.GetPackedSize()) * time.Second / repairBytesPerSecond
+	if isLargeRepair {
+		if p.HedgeDelay = transferTime; s.hasSlowRepairs {
+			p.HedgeDelay *= repairBytesPerSecond / slowRepairBytesPerSecond
+		}
+		p.Timeout += 3 * p.HedgeDelay
+	}
 	p.Done = func(isComplete bool) {
+		switch duration := s.config.Scheduler.GetElapsed() - startedAt; {
+		case !isLargeRepair:
+		case !isComplete && duration >= p.Timeout:
+			s.hasSlowRepairs = true
+		case isComplete && duration < transferTime:
+			s.hasSlowRepairs = false
+		}
 		if isComplete {
 			done(slices.Clone(shards)) // Late responses still append to shards.
 		} else {

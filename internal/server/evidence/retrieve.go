@@ -3,7 +3,6 @@ package evidence
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/governance"
@@ -85,8 +84,7 @@ func (s *Service) getRationaleEncoding(durable *pb.RationaleBundle) codedBundle 
 }
 
 func (s *Service) repairShard(encoding codedBundle, done func(error)) {
-	// On a slow link the hedges reach every peer, and all shards arrive together. A retry would only queue behind them.
-	encoding.minPullTimeout = time.Duration(encoding.GetShardSize(encoding.GetPackedSize())) * time.Duration(len(s.peers)) * (time.Second / minRepairBytesPerSecond)
+	encoding.isRepair = true
 	s.startRetrieval(&s.repairs, encoding, done, func(ownShard *pb.Shard, finish func()) {
 		if ownShard != nil {
 			finish()

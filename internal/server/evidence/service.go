@@ -112,8 +112,10 @@ type Service struct {
 	// so that attempts whose evidence does not exist cannot delay the others.
 	fetches, speculativeFetches, retrievals, repairs limiter
 
-	pulls         *hedge.Table[*pb.PullResponse]
-	lastRequestID uint64
+	pulls *hedge.Table[*pb.PullResponse]
+	// hasSlowRepairs is set from the timeout of a large repair until a quick one.
+	hasSlowRepairs bool
+	lastRequestID  uint64
 	// slowPeers missed a hedge delay and have sent nothing since. They are asked last.
 	slowPeers validatorset.Set
 	// departed lists the peers that left with the last epoch, and predecessors the one whose index this validator has.
