@@ -18,6 +18,7 @@ func TestGatewayDecidesEachDeletionOnce(t *testing.T) {
 	t.Parallel()
 	c := startGuardedCluster(t, 20)
 	c.testReleaseOfVolumes(t)
+	c.testHoldOnATerminatingClaim(t)
 	c.testRepeatedReview(t)
 	c.testForegroundDeletion(t)
 }
@@ -68,6 +69,20 @@ func (c *guardedCluster) testReleaseOfVolumes(t *testing.T) {
 	if entries := c.runDeclog("log"); strings.Contains(entries, "persistentvolumes/decided") {
 		t.Errorf("a later step of the claim's deletion has a decision: %s", entries)
 	}
+}
+
+// V5-250.
+func (c *guardedCluster) testHoldOnATerminatingClaim(t *testing.T) {
+	const path, removal = claimsPath + "in-use", `{"metadata":{"finalizers":null}}`
+	c.server.CreateVolume(t, "default", "in-use", "{}")
+	c.server.CreateSnapshot(t, "default", "in-use")
+	c.requireResponse(t, http.StatusOK, http.MethodPatch, path, `{"metadata":{"finalizers":["example.com/in-use"]}}`)
+	c.requireResponse(t, http.StatusOK, http.MethodDelete, path, "")
+	c.requireResponse(t, http.StatusOK, http.MethodPatch, path, `{"metadata":{"labels":{"legal-hold":"case-7"}}}`)
+	requireText(t, c.requireResponse(t, http.StatusForbidden, http.MethodPatch, path, removal), "declog: refused", "no_hold")
+	c.requireResponse(t, http.StatusOK, http.MethodPatch, path, `{"metadata":{"labels":null}}`)
+	c.requireResponse(t, http.StatusOK, http.MethodPatch, path, removal)
+	c.requireResponse(t, http.StatusNotFound, http.MethodGet, path, "")
 }
 
 // testRepeatedReview sends the reviews of one request whose write conflicts twice.

@@ -39,6 +39,8 @@ func (e *exchange) admitLaterStep(r review, mapped *call) (isStep bool, err erro
 		if err = e.checkVolumeHolds(ctx, r); err == nil {
 			isStep, err = e.isClaimDeletionAuthorized(ctx, r)
 		}
+	} else if isStep && r.objectType == typeClaim && r.mayDestroyObject() {
+		err = e.checkVolumeHolds(ctx, r)
 	}
 	e.call, e.evidence = mapped, nil
 	if err != nil || !isStep {
@@ -55,12 +57,12 @@ func (e *exchange) admitLaterStep(r review, mapped *call) (isStep bool, err erro
 	return true, nil
 }
 
-// checkVolumeHolds refuses the reclamation of a volume whose own deletion would be refused for a hold, which can be newer than its claim's deletion.
+// checkVolumeHolds refuses a step if the deletion of its volume or claim would now be refused for a hold.
 // It replaces e.call and e.evidence.
 func (e *exchange) checkVolumeHolds(ctx context.Context, r review) (err error) {
 	deletion := *r.AdmissionRequest
 	deletion.Operation, deletion.SubResource, deletion.Object.Raw = admissionv1.Delete, "", nil
-	// The deletion of a terminating volume would map to no call.
+	// The deletion of a terminating object would map to no call.
 	deletion.OldObject.Raw = []byte(r.current.Get(`{"metadata":{metadata.name,metadata.uid}}`).Raw)
 	if e.call, err = mapAdmissionRequest(r.cluster, e.caller, &deletion); err != nil {
 		return err

@@ -26,4 +26,4 @@ A release now needs the gateway and one search. It needs operators if the claim'
 Deciding the removal of the last finalizer was not chosen: every claim has one, so each deletion would need a second approval, and the race would remain.
 
 **A hole in that fix,** found by a model that tested it. A volume got a hold while a finalizer kept its claim, and the release passed as a later step. The webhook now asks the attestor for the holds of the volume and its namespace at that step, and refuses the release under one.
-It does not check the snapshot again, because the deletion of a namespace removes the snapshot's object first. A hold that is placed only on the terminating claim ends with that claim, and is not seen.
+It does not check the snapshot again, because the deletion of a namespace removes the snapshot's object first. A hold on the terminating claim itself is [V5-250](v5-250-hold-on-terminating-claim.md).
