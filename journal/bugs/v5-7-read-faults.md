@@ -34,8 +34,10 @@ It skips an identity file or a fence with a corrupt inode. `TestCorruptInodeDoes
 
 ## Names in the data directory itself
 
-That directory cannot be renamed, so a corrupt inode of `LOCK`, `epochs`, `redactions` or a subdirectory still stopped the validator. A start now uses `NAME.1` for such a name, and treats the old one as deleted.
+That directory cannot be renamed, so a corrupt inode of `LOCK`, `epochs`, `redactions` or a subdirectory still stopped the validator. A start now uses `NAME.replacement-1` for such a name, and treats the old one as deleted.
 It takes the highest suffix that exists. Taking the first usable name would return to an empty `NAME` after `fsck`. `TestCorruptInodeDoesNotPreventAStart` now covers the lock and each subdirectory, and `TestFileWithACorruptInodeIsReplacedAlsoAfterFsck` the other files.
+
+The first version used `NAME.1`. A model that tested it left a copy `log.20270110` in the data directory, which then silently replaced the intact log. `TestOperatorsCopyReplacesNoDirectory` covers that.
 
 ## Cost and limit
 

@@ -17,8 +17,11 @@ func (d directory) hasCorruptInode(name string) bool {
 	return IsReadFault(err)
 }
 
+// replacementInfix differs from the names that operators give their copies, such as log.1 or log.20270110.
+const replacementInfix = ".replacement-"
+
 // resolveName returns the name that a file or subdirectory of the data directory has now, because that directory cannot be renamed.
-// NAME.1 replaces a NAME whose inode is corrupt, NAME.2 replaces that, and so on. The highest stays in use after fsck.
+// NAME.replacement-1 replaces a NAME whose inode is corrupt, NAME.replacement-2 replaces that, and so on. The highest stays in use after fsck.
 // EIO replaces nothing, because it may be transient, and the data would be dropped.
 func (d directory) resolveName(name string) (string, error) {
 	generation, resolved := 0, name
@@ -27,13 +30,13 @@ func (d directory) resolveName(name string) (string, error) {
 		return "", err
 	}
 	for _, other := range names {
-		suffix, hasPrefix := strings.CutPrefix(other, name+".")
+		suffix, hasPrefix := strings.CutPrefix(other, name+replacementInfix)
 		if number, err := strconv.Atoi(suffix); hasPrefix && err == nil && number > generation {
 			generation, resolved = number, other
 		}
 	}
 	if _, err := d.fs.Stat(d.getPath(resolved)); IsReadFault(err) && !errors.Is(err, syscall.EIO) {
-		return name + "." + strconv.Itoa(generation+1), nil
+		return name + replacementInfix + strconv.Itoa(generation+1), nil
 	}
 	return resolved, nil
 }

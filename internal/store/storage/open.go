@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -108,6 +110,11 @@ func newStore(options *Options) (*Store, error) {
 	lock, err := root.fs.Lock(root.getPath(names[lockFileName]))
 	if err != nil {
 		return nil, fmt.Errorf("lock the directory, which another process may be using: %w", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		if names[name] != name {
+			options.Logger.Warn("using the replacement of a corrupt inode", "name", name, "replacement", names[name])
+		}
 	}
 	files := &fileCache{fs: root.fs, files: map[fileID]vfs.File{}}
 	store := &Store{

@@ -188,6 +188,20 @@ func TestFileWithACorruptInodeIsReplacedAlsoAfterFsck(t *testing.T) {
 	}
 }
 
+func TestOperatorsCopyReplacesNoDirectory(t *testing.T) {
+	h, files := newHistory(testHeight), vfs.NewMem()
+	options := makeOptions(files, OpenPebbleIndex)
+	h.writeDirectory(t, options)
+	for _, name := range []string{"log.1", "log.20270110", "snapshots.1", "log.replacement-1.bak"} {
+		require.NoError(t, files.MkdirAll(files.PathJoin(testDirectory, name), 0o700))
+	}
+	store, recovered := openStore(t, options)
+	for height := getSnapshotHeight(t, recovered) + 1; height <= h.getHeight(); height++ {
+		h.finalizeBlock(store, height)
+	}
+	h.checkComplete(t, store)
+}
+
 func TestStartSkipsOnlyTheUnreadablePageOfASegment(t *testing.T) {
 	h, files := newHistory(100), vfs.NewMem()
 	options := makeOptions(files, OpenMemoryIndex)
