@@ -90,7 +90,11 @@ func TestUpgrade(t *testing.T) {
 		c.requireFailure("submit cluster/examples/commit.json --idempotency-key before-upgrade --config cluster/client.toml --timeout 3s", "no decision within")
 		c.requireFailure("status --config cluster/client.toml --timeout 20s", "cannot commit (upgrade_pending)")
 
+		// Release 0.1 has removed validator-07, and only that has its rationales.
+		c.requireFailure("governance apply --upgrade"+operatorFlags+" --timeout 12s", `start or keep running ["validator-07"]`)
+		stopDeparted := c.startNodes("validator-07")
 		c.runCommand("governance apply --upgrade" + operatorFlags)
+		stopDeparted()
 		c.requireCommit("after-upgrade")
 		// The released policies do not know the member terraform of a change, so operators decide.
 		plan := require.Value(filepath.Abs("../examples/terraform/plan.json")) + " --workspace plan.declog"

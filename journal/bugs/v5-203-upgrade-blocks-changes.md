@@ -15,7 +15,4 @@ The client reads the departed validator's rationales from its last entry down to
 
 **Cost.** The scan reads each entry back to the validator's last text, which can outlast the timeout on a large log. The command then refuses as before.
 
-**What remains.** On a log from before release 0.4, the successor asks the departed validator for its earlier texts (V5-2), which are in no order. If that one is gone, the change still needs `--abandon-rationales`.
-
-**The signed upgrade of a version 1 log** was refused in the same way, which `TestUpgrade` showed. That log admits no proposal until then, so this one change no longer waits, as in release 0.4.
-It can therefore still cut off a validator that departed under release 0.1 with rationales of its own. Exempting every epoch that began before version 5 would have closed this bug, and opened that loss for all upgraded logs.
+**What remains.** On a log from before release 0.4, the successor asks the departed validator for its earlier texts (V5-2), which are in no order. If that one is gone, the change still needs `--abandon-rationales`. `TestSuccessorNeedsNoDepartedValidatorThatHadConvertedItsRationales` is expected to fail.

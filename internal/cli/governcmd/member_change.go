@@ -95,8 +95,7 @@ func checkMembershipChange(ctx context.Context, app *console.Application, cluste
 			return &console.ExitError{Code: console.ExitFailure, Err: fmt.Errorf("nothing was submitted; change fewer validators at a time, wait, or add --force: %w", err)}
 		}
 	}
-	// A log of version 1 admits no proposal before its signed upgrade, and its release has recorded no handover.
-	if abandonsRationales || next.GetProtocolVersion() > current.GetProtocolVersion() {
+	if abandonsRationales {
 		return nil
 	}
 	if err := cluster.ReportUntilDeparturesFinish(ctx, current, next, printCause); err != nil {
