@@ -21,6 +21,11 @@ func TestGatewayDecidesEachDeletionOnce(t *testing.T) {
 	c.testHoldOnATerminatingClaim(t)
 	c.testRepeatedReview(t)
 	c.testForegroundDeletion(t)
+
+	// An observed deletion is admitted before it has an entry, so its release can need none.
+	path := c.createReclaimedVolume(t, "observed", false)
+	c.runAsOperators("governance", "apply", "--observe", "volume-deletion")
+	c.server.Impersonate("system:kube-controller-manager").RequireSuccess(t, http.MethodPatch, path+"/status", `{"status":{"phase":"Released"}}`)
 }
 
 // createReclaimedVolume returns the path of a new volume with the reclaim policy Delete, and a claim that names it if isClaimBound.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -33,23 +34,22 @@ const (
 
 // admitLaterStep returns false without an error if the request needs a decision.
 func (e *exchange) admitLaterStep(r review, mapped *call) (isStep bool, err error) {
+	if !r.isCollectionStep() && !r.isReclamationStep() {
+		return false, nil
+	}
 	ctx, cancel := e.startWait()
 	defer cancel()
-	if isStep = r.isCollectionStep(); r.isReclamationStep() {
-		if err = e.checkVolumeHolds(ctx, r); err == nil {
-			isStep, err = e.isClaimDeletionAuthorized(ctx, r)
-		}
-	} else if isStep && r.objectType == typeClaim && r.mayDestroyObject() {
-		err = e.checkVolumeHolds(ctx, r)
-	}
-	e.call, e.evidence = mapped, nil
-	if err != nil || !isStep {
-		return false, err
-	}
+	defer func() { e.call, e.evidence = mapped, nil }()
 	state, err := e.cluster.GetGovernance(ctx)
 	if err != nil {
-		return false, fmt.Errorf("read the restrictions in force: %w", err)
-	} else if record := state.FindRestriction(mapped.change); record != nil {
+		return false, fmt.Errorf("read the configuration in force: %w", err)
+	}
+	if r.isReclamationStep() || r.objectType == typeClaim && r.mayDestroyObject() {
+		if isStep, err := e.isVolumeStepCovered(ctx, r, state); !isStep {
+			return false, err
+		}
+	}
+	if record := state.FindRestriction(mapped.change); record != nil {
 		refusal := newAnswer(statusRefused, "a restriction covers %s", verify.DescribeRestriction(record.GetRestriction()))
 		refusal.Entry = new(record.GetEntryIndex())
 		return false, refusal
@@ -57,22 +57,29 @@ func (e *exchange) admitLaterStep(r review, mapped *call) (isStep bool, err erro
 	return true, nil
 }
 
-// checkVolumeHolds refuses a step if the deletion of its volume or claim would now be refused for a hold.
-// It replaces e.call and e.evidence.
-func (e *exchange) checkVolumeHolds(ctx context.Context, r review) (err error) {
+// isVolumeStepCovered reports whether a step that leads to the destruction of a volume's data needs no decision. It replaces e.call and e.evidence.
+func (e *exchange) isVolumeStepCovered(ctx context.Context, r review, state governance.State) (_ bool, err error) {
 	deletion := *r.AdmissionRequest
 	deletion.Operation, deletion.SubResource, deletion.Object.Raw = admissionv1.Delete, "", nil
 	// The deletion of a terminating object would map to no call.
 	deletion.OldObject.Raw = []byte(r.current.Get(`{"metadata":{metadata.name,metadata.uid}}`).Raw)
 	if e.call, err = mapAdmissionRequest(r.cluster, e.caller, &deletion); err != nil {
-		return err
+		return false, err
 	}
-	log, err := e.cluster.GetRecentConfiguration(ctx)
-	if err != nil {
-		return fmt.Errorf("read the log's configuration: %w", err)
+	domain := matchDomain(state.Log, e.call.change)
+	if domain.IsObserved && state.FindSuspension(domain.Name) == nil { // The claim's deletion can still be undecided.
+		return true, nil
+	} else if err := e.checkVolumeHolds(ctx, domain); err != nil {
+		return false, err
+	} else if r.objectType == typeClaim {
+		return true, nil
 	}
-	domain := matchDomain(log, e.call.change)
-	if domain.Policy == nil || domain.IsObserved {
+	return e.isClaimDeletionAuthorized(ctx, r)
+}
+
+// checkVolumeHolds returns a refusal if domain would now refuse e.call for a hold, which can be newer than the claim's deletion.
+func (e *exchange) checkVolumeHolds(ctx context.Context, domain *genesis.Domain) error {
+	if domain.Policy == nil {
 		return nil
 	} else if err := e.collectEvidence(ctx); err != nil {
 		return err

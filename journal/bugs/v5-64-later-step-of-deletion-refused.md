@@ -14,3 +14,5 @@ A repeated review is admitted under the claim of the first, which the fix of L15
 **Cost.** The attestor needs `list` on pods. Later steps add no entry.
 
 **Not chosen.** A first version remembered each admitted deletion in its instance, and so missed a repetition at another one.
+
+**A regression of the fix of V5-54,** found by a model that tested it. An observed deletion is admitted before it has an entry, so the release of its volume escalated. While that domain is observed and not suspended, the release now needs only the absence of a restriction. The test is the end of `TestGatewayDecidesEachDeletionOnce`.
