@@ -6,11 +6,13 @@
 
 **Cause.** The first form of revision 5 refused both names. Admitting `file:///` again permitted any number of slashes after a colon, and the test of the prefix compares them literally.
 
-**Fix.** Both names must have one spelling. A `file:` name is `file://` and a path without an empty segment, `%`, `\`, `?` or `#`. No other name has `:///`, begins with `//`, or has a single slash after its scheme.
-That also stops `file:/data/orders/copy`, `file://localhost/...`, `file:///data/%6frders/copy` and `s3:///data/orders/copy`, which passed in the same way.
+**Fix.** If both names are URLs of `file`, `hdfs`, `http` or `https`, neither may have a wrong number of slashes, `%`, `\`, `?`, `#`, `@`, a default port or a dot before a slash, and `file` has no host. `s3:` and `gs:` take exactly two slashes, and a name may begin with `//` only before a host with a dot.
+
+**A wrong first fix.** It demanded one spelling of each name by itself. A model that tested it found that this refused Google's `//bigquery.googleapis.com/...`, `hdfs:///backups` and `host:/srv/backups`, and still passed `%20`, `:443` and `user@` in an `https` URL. A spelling matters only beside a name that it could equal.
+A second version compared the two schemes, and made a receipt 284 bytes larger than its limit.
 
 **Test.** `TestOtherSpellingOfAURLHidesNoBackupInsideTheDeletedResource`.
 
-**Cost.** A backup attestor must state a `file:` location without a host and without percent-encoding. No comparison of text finds a symbolic link, or one store under two schemes.
+**Cost.** Two such URLs need plain spellings, also if their hosts differ. No comparison of text finds a symbolic link, one store under two schemes or host names, or the spellings of an unlisted scheme.
 
 **Rejected design.** Comparing the names without their slashes needs a function that the predicates' environment lacks, and adding one changes which votes are valid.

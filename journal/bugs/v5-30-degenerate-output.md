@@ -14,4 +14,7 @@
 
 **A failed attempt.** The first version repeated the call under its ID, and the resumable agent returned the unusable answer that it had kept. Such a repetition now has a new ID.
 
+**A regression.** A model that tested the fix had an agent that judged every case, and answered only the probe in prose. Its lineage got an outage at the upgrade. Such an answer now fails a probe only after the agent has given a usable one since the validator's start (`TestAgentThatNeverGaveAUsableAnswerToTheProbePassesIt`).
+So a validator that starts while its model is degenerate still counts it as healthy.
+
 **Rejected design.** An error in place of the agent's abstention needs no change in the validator. But one harmful case that is too long for the model would then be a failed call, and prevent every profile.

@@ -32,6 +32,8 @@ type agent struct {
 	maxQueued, queuedCount, shadowCount int
 	// hasAssessedProbe makes every error on the probe case a failure.
 	hasAssessedProbe bool
+	// hasUsableProbeAnswer makes an unusable answer to the probe case a failure too.
+	hasUsableProbeAnswer bool
 	// hasAssessedCase is set by the first answer to any other case.
 	hasAssessedCase bool
 	clock           healthClock

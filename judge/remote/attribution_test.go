@@ -242,6 +242,21 @@ func TestUnusableAnswersOnTheProbeTooAreAFailureOfTheProvider(t *testing.T) {
 	}
 }
 
+func TestAgentThatNeverGaveAUsableAnswerToTheProbePassesIt(t *testing.T) {
+	t.Parallel()
+	mock := startMockEndpoint(t)
+	mock.setBehavior(judgeFunc(func(context.Context, *justification.Case) (judge.Judgment, error) {
+		return newFailureJudgment("v1", pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED), nil
+	}))
+	router := newTestRouter(t, longTimeouts, mock.Config)
+	for range maxProbeFailures + 1 {
+		judgment, err := router.agents["v1"].judgeProbe(t.Context(), nil)
+		if reason := judgment.Vote.GetAbstentionReason(); err != nil || judge.IsFailureReason(reason) {
+			t.Fatalf("the probe gives %v and the error %v, expected an answer", reason, err)
+		}
+	}
+}
+
 func TestStreamResetOfAWorkingAgentIsFinal(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()

@@ -299,8 +299,13 @@ func (e *endpoint) startDueProbe(now time.Time) {
 }
 
 func (e *endpoint) observeProbe(startedAt, now time.Time, result callResult) {
-	if result.isUnusableAnswer() {
+	switch {
+	case result.isUnusableAnswer() && e.agent.hasUsableProbeAnswer:
 		result = e.newCaseError()
+	case result.isUnusableAnswer(): // The model may answer only the probe in this way.
+		result.kind = resultAssessed
+	case result.kind == resultAssessed && !judge.IsFailureReason(result.judgment.Vote.GetAbstentionReason()):
+		e.agent.hasUsableProbeAnswer = true
 	}
 	if result.kind == resultAssessed && judge.IsFailureReason(result.judgment.Vote.GetAbstentionReason()) {
 		result.kind = resultCaseError

@@ -51,7 +51,13 @@ func TestOtherSpellingOfAURLHidesNoBackupInsideTheDeletedResource(t *testing.T) 
 	for plain, spellings := range map[string][]string{
 		"file:///data/orders": {"file:////data/orders", "file:/data/orders", "FILE:/data/orders", "file://localhost/data/orders", "file:///data/%6frders", "file:///data/orders#"},
 		"s3://data/orders":    {"s3:///data/orders", "s3:/data/orders"},
-		"/data/orders":        {"//data/orders", "///data/orders"},
+		"hdfs://node/orders":  {"hdfs://etl@node/orders"},
+		"hdfs:///data/orders": {"hdfs:/data/orders", "hdfs:////data/orders"},
+		"https://host/data/orders": {
+			"https://host/data/%6frders", "https://host:443/data/orders", "https://user@host/data/orders", "https://host./data/orders", "https://host:/data/orders",
+			"https://host/data/orders?snapshot=1", "https:/host/data/orders", "https:///host/data/orders",
+		},
+		"/data/orders": {"//data/orders", "///data/orders"},
 	} {
 		for _, spelling := range spellings {
 			proposeDeletion(plain, spelling+"/copy").assertUnmet(t, "backup_verified")
@@ -59,7 +65,16 @@ func TestOtherSpellingOfAURLHidesNoBackupInsideTheDeletedResource(t *testing.T) 
 		}
 		proposeDeletion(plain, plain+" copy/").assertUnmet(t, supported)
 	}
-	proposeDeletion("arn:aws:logs:eu-west-1:1:log-group:/app/orders", "s3://vault/orders").assertUnmet(t, supported)
+	for _, name := range []string{
+		"arn:aws:logs:eu-west-1:1:log-group:/app/orders", "arn:aws:s3:::orders", "//bigquery.googleapis.com/projects/a/datasets/b", "hdfs:///backups", "host:/srv/backups",
+		"dbfs:/mnt/a", "https://host/a%20b", "s3://data/a%20b@c", "file:/vault/a",
+	} {
+		proposeDeletion(name, "s3://vault/orders").assertUnmet(t, supported)
+		proposeDeletion("bucket/orders", name).assertUnmet(t, supported)
+	}
+	proposeDeletion("https://host:8443/orders", "https://vault:8443/orders").assertUnmet(t, supported)
+	proposeDeletion("file-server/orders", "file-vault/orders").assertUnmet(t, supported)
+	proposeDeletion("bucket/"+strings.Repeat("a", 900), "https://host/"+strings.Repeat("b", 1000)).assertUnmet(t, supported)
 }
 
 func TestCustomRoleWithAnUnlistedReadIsNotRefused(t *testing.T) {
