@@ -10,4 +10,7 @@ Found by a model that tested the fix of V5-162 on real processes.
 
 **Test.** `TestRestartsOfAValidatorThatKeepsIrreplaceableShardsAddNothingToItsWindow` measured 2.1 windows without the fix.
 
+**A second cause.** The script still failed in four of ten runs. In the one that was traced, the window had grown before any restart: the pause had ended for a moment, and the validator had caught up.
+A suspension of eviction does that, as when the peers' reports are briefly too few; the trace does not show whether that was the trigger. The pause now outlasts a suspension, and the test covers it. The script then passed eight of eight runs with one restart each.
+
 **Cost.** One small object, only in this state. A store that accepts small objects but no segment still lets each restart catch up once.

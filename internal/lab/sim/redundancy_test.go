@@ -72,6 +72,11 @@ func TestRestartsOfAValidatorThatKeepsIrreplaceableShardsAddNothingToItsWindow(t
 		for n.process.replica.GetIngress().CheckOverflow() == nil {
 			s.runFor(time.Second)
 		}
+		restartHolders := applyFault(s.nodes[5:7], (*node).kill, (*node).start) // Without their reports, eviction is suspended.
+		if s.runFor(2 * time.Second); n.process.replica.GetIngress().CheckOverflow() == nil {
+			s.failf("%v follows the log again while its eviction is suspended", n)
+		}
+		restartHolders()
 		for range 4 {
 			s.runFor(10 * time.Second)
 			n.kill()

@@ -98,8 +98,11 @@ func (w *lowWatermark) releaseHistory(state State, archived storage.Position, ke
 	if oldest := w.samples[0]; oldest.steadyClockMs < windowStartMs {
 		w.index = max(w.index, min(oldest.logSize, sealed.Index))
 	}
-	w.env.Store.SetIrreplaceableHeight(w.findIrreplaceableHeight(archived))
+	usage, irreplaceableHeight := w.env.Store.GetWindowUsage(), w.findIrreplaceableHeight(archived)
+	w.env.Store.SetIrreplaceableHeight(irreplaceableHeight)
 	w.env.Store.SetLowWatermark(storage.Position{Index: w.index, Height: sealed.Height}, archived)
+	// A suspension of eviction must not end the pause of an overflowed window, because catching up would add the whole pause to it.
+	w.env.Store.SetAwaitsBucket(usage.KeepsIrreplaceable && usage.UsedBytes > usage.LimitBytes && w.env.Store.KeepsSealedBelow(irreplaceableHeight))
 	w.isColdTierReadable = w.areReadableFrom(w.env.Store.GetWindowUsage().FirstIndex)
 	w.env.Store.SuspendEviction(keepsAll || !w.isColdTierReadable)
 	if w.isReading || w.index >= sealed.Index {

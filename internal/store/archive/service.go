@@ -148,7 +148,6 @@ func (s *Service) SetCorrectionIndexes(indexes []uint64) { s.readers.CorrectionI
 // Advance starts the background work that is due. The replica calls it several times a second while it is caught up.
 func (s *Service) Advance(state State) {
 	s.catchUpGuard.isWritable = false
-	s.env.Store.SetAwaitsBucket(false)
 	s.sealer.SealFinalized(state.Finalized, state.Certificate)
 	s.anchor.UpdateAnchor(state.Certificate, !s.IsComplete())
 	s.env.WriteWatchdog.CheckWrites(s.env)

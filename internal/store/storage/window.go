@@ -107,13 +107,13 @@ func (s *Store) SetIrreplaceableHeight(height uint64) {
 	s.irreplaceableHeight = height
 }
 
-// KeepsSealedBelow reports whether the oldest partition is sealed, and has blocks below height.
+// KeepsSealedBelow reports whether the oldest partition is sealed, but has blocks below height that this validator has not archived.
 func (s *Store) KeepsSealedBelow(height uint64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	position := s.window.countTrimmed()
-	end := s.window.Partitions[position].End
-	return end != nil && s.isSealed(*end) && max(s.window.getStart(position).Height, s.archived.Height) < height
+	oldest := s.window.Partitions[position]
+	return oldest.End != nil && s.isSealed(*oldest.End) && !s.isArchived(oldest) && max(s.window.getStart(position).Height, s.archived.Height) < height
 }
 
 // SetAwaitsBucket sets WindowUsage.KeepsIrreplaceable, also while eviction is suspended.
