@@ -38,6 +38,8 @@ type claimState struct {
 	answer *verify.Decision
 	// last is the entry of the claim ID that caused a denial, or nil.
 	last *verify.Decision
+	// isDeleted means that retention has deleted that entry, which was a result. last then has only its index and its claim ID.
+	isDeleted bool
 }
 
 func (c *call) getClaimID() string { return fmt.Sprintf("gateway:%x", c.computeID()) }
@@ -71,7 +73,11 @@ func (p *pipeline) readState(ctx context.Context, answer *verify.Decision) (clai
 	if denial := record.GetDenial(); denial != pb.ClaimDenial_CLAIM_DENIAL_KEY_OPEN && denial != pb.ClaimDenial_CLAIM_DENIAL_KEY_CLOSED {
 		return claimState{answer: answer}, nil
 	}
-	last, err := p.cluster.WaitByIndex(ctx, record.GetBlockingIndex())
+	last, err := p.cluster.GetByIndex(ctx, record.GetBlockingIndex())
+	if errors.Is(err, client.ErrNotFound) && record.GetDenial() == pb.ClaimDenial_CLAIM_DENIAL_KEY_CLOSED && record.GetBlockingIndex() < p.cluster.SurveyValidators(ctx).GetFirstRetainedIndex() {
+		result := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_ENDED, ClaimId: record.GetClaim().GetClaimId()}
+		return claimState{answer: answer, last: &verify.Decision{Index: record.GetBlockingIndex(), Entry: &pb.Entry{Claim: &pb.ClaimRecord{Claim: result}}}, isDeleted: true}, nil
+	}
 	if err == nil && last.GetClaim().GetClaimId() != record.GetClaim().GetClaimId() {
 		err = errors.New("it has another claim ID with the same fingerprint; use another idempotency key")
 	}
@@ -89,6 +95,8 @@ func (e *exchange) applyState(ctx context.Context, state claimState) error {
 		switch kind := last.GetClaim().GetKind(); {
 		case kind == pb.ClaimKind_CLAIM_KIND_ACQUIRE:
 			return e.examineOpenGrant(ctx, last)
+		case state.isDeleted && e.call.idempotencyKey != "":
+			return newClaimAnswer(statusUnknown, last, "an earlier request with this idempotency key has a result that retention has deleted; a new call needs a new key")
 		case e.isRetryOf(last):
 			return e.newCompletedAnswer(last)
 		}

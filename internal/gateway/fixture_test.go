@@ -243,10 +243,27 @@ type faultyCluster struct {
 	evictionCount *atomic.Int64
 	afterClaim    func()
 	editEvidence  func(*bundle.Bundle)
+	// firstRetainedIndex has the effect of retention on the reads of claims.
+	firstRetainedIndex atomic.Uint64
 	// ledgerTimeMargin replaces that of the instance unless it is 0.
 	ledgerTimeMargin time.Duration
 	// injectFault runs before and after each submission, claim, query and result. Its error replaces the step or its answer.
 	injectFault func(kind pb.ClaimKind, isAfter bool) error
+}
+
+func (c *faultyCluster) GetByIndex(ctx context.Context, index uint64) (*verify.Decision, error) {
+	if index < c.firstRetainedIndex.Load() {
+		return nil, client.ErrNotFound
+	}
+	return c.Client.GetByIndex(ctx, index)
+}
+
+func (c *faultyCluster) SurveyValidators(ctx context.Context) client.Survey {
+	survey := c.Client.SurveyValidators(ctx)
+	for position := range survey.Statuses {
+		survey.Statuses[position] = &pb.GetStatusResponse{Archive: &pb.ArchiveStatus{FirstRetainedIndex: c.firstRetainedIndex.Load()}}
+	}
+	return survey
 }
 
 func (c *faultyCluster) getKeySuffix() string {

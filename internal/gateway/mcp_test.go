@@ -21,6 +21,7 @@ import (
 // mcpFixture has an MCP client that reaches a remote MCP server through a gateway.
 type mcpFixture struct {
 	*fixture
+	cluster faultyCluster
 	session *mcp.ClientSession
 	handler atomic.Pointer[mcp.StreamableHTTPHandler]
 	remote  *httptest.Server
@@ -35,7 +36,7 @@ func newMCPFixture(t *testing.T, protocolVersion string) *mcpFixture {
 	}))
 	t.Cleanup(f.remote.Close)
 	f.restartServer()
-	gateway := f.startFaultyInstance(&faultyCluster{}, func(config *Config) {
+	gateway := f.startFaultyInstance(&f.cluster, func(config *Config) {
 		tools := map[string]ToolConfig{"write": {Resource: fmt.Sprintf(`"%s/" + arguments.name`, f.prefix)}}
 		config.MCP = map[string]ServerConfig{"files": {URL: f.remote.URL, ReadOnly: []string{"read"}, Tools: tools}}
 	})
@@ -184,4 +185,16 @@ func TestCallThatIsCanceledDuringItsHandshakeIsNotForwarded(t *testing.T) {
 	gateway.gateway.routes.ServeHTTP(httptest.NewRecorder(), request)
 	gateway.stop()
 	requireEqual(t, f.waitForResult(f.requireCounts(1, 0)[0].Index).GetClaim().GetKind(), pb.ClaimKind_CLAIM_KIND_UNSENT)
+}
+
+func TestCallWithoutAKeyRecursAfterRetentionHasDeletedItsResult(t *testing.T) {
+	f := newMCPFixture(t, "")
+	key := mcp.Meta{metaIdempotencyKey: "1"}
+	f.requireToolStatus(statusForwarded, "write", "approved-keyed", key)
+	f.requireToolStatus(statusForwarded, "write", "approved", nil)
+	commits := f.requireCounts(2, 2)
+	f.cluster.firstRetainedIndex.Store(max(f.waitForResult(commits[0].Index).Index, f.waitForResult(commits[1].Index).Index) + 1)
+	requireText(t, f.requireToolStatus(statusUnknown, "write", "approved-keyed", key), "retention has deleted")
+	f.requireToolStatus(statusForwarded, "write", "approved", nil)
+	f.requireCounts(3, 3)
 }

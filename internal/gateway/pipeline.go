@@ -42,6 +42,7 @@ type Cluster interface {
 	GetGovernance(ctx context.Context) (governance.State, error)
 	GetRecentConfiguration(ctx context.Context) (*genesis.Log, error)
 	GetLogSize(ctx context.Context) (uint64, error)
+	SurveyValidators(ctx context.Context) client.Survey
 	GetLog() *genesis.Log
 }
 

@@ -20,3 +20,8 @@ Its instances are in one process: a kill fails all later requests of one to the 
 - The review proposed a separate key field that a "not forwarded" result releases. Using the claim ID needs no change of a manual result. Naming the last entry instead of releasing the key also keeps a delayed result from closing a later grant (`TestStaleResultDoesNotCloseALaterGrant`), and leaves the five minutes of L10 out of the ledger.
 - The table evicts by entry index, not by time, so no error of a clock ends a key.
 - Reading the previous claim before the next proposal was not tried, because it races with a late approval.
+
+**A regression,** found by a model that tested the fix. The ledger's table can outlast the entries that it names. Once retention had deleted a result, each equal request was `unavailable`, and a Kubernetes user has no key to change.
+If more than f validators report that deletion, a call without a key now follows the entry unread, and one with a key is `unknown` (`TestCallWithoutAKeyRecursAfterRetentionHasDeletedItsResult`).
+The first repair passed that test but not the script: it still read with `WaitByIndex`, which waits for a deleted entry until its deadline.
+A claim that stays open for the whole retention period still blocks its call, and `declog record` cannot close it, because only its deleted grant names its authorization. Nothing is executed twice then.
