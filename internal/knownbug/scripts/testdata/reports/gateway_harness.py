@@ -1,1 +1,0 @@
-../gateway/gateway_harness.py

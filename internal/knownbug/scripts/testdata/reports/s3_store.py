@@ -1,1 +1,0 @@
-../gateway/s3_store.py

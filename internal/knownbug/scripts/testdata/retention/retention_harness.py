@@ -1,1 +1,0 @@
-../reports/retention_harness.py

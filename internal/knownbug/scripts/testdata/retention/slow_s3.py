@@ -1,1 +1,0 @@
-../reports/slow_s3.py
