@@ -50,3 +50,8 @@ A model that checked a record of clients' requests found two more forms. Three p
 
 The condition of a dissent is gone, and the search also covers the pending proposals (`TestPendingProposalsHideNoObjection`). The searches by change and by resource are now one, with one limit. The cache of the first is deleted, because with a limit it could have changed a result.
 So in a log with more than 16 MiB of live resource names, every proposal beyond the limit with attested evidence takes votes. None can commit, and the throttle counts them.
+
+## What stays open
+
+A model that tested these fixes found that a hold beyond the limit still takes no votes while its resource has no authorization and no pending proposal. A later commit on older evidence then passes (`TestUsedUpAttemptsHideNoObjectionFromALaterAuthorization`, an expected failure).
+The fix would be votes on every proposal with attested evidence, which two tests of the limit forbid. It was not tried again.

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -49,7 +50,7 @@ func (s *Service) Require(attemptID signing.Digest, attempt *pb.Attempt, holders
 		fetches = &s.speculativeFetches
 	}
 	isAccepted := fetches.submitOperation(attempt.GetEncoding().GetPackedSize(), func(finish func()) {
-		round := &fetchRound{service: s, record: r, finish: finish}
+		round := &fetchRound{service: s, record: r, finish: finish, promptHolders: holders}
 		round.runSteps(round.readOwnShard, round.verifyHeldBundle, round.pullBundle, round.pullShards)
 	})
 	if !isAccepted {
@@ -67,6 +68,8 @@ type fetchRound struct {
 	record   *record
 	finish   func()
 	ownShard *pb.Shard
+	// promptHolders had acknowledged their shards when the round began.
+	promptHolders validatorset.Set
 }
 
 func (f *fetchRound) runSteps(steps ...func(next func())) {
@@ -125,6 +128,17 @@ func (f *fetchRound) pullBundle(next func()) {
 	r.fetch.requestID = s.pullBundle(r, s.fetchAccount, sources[:min(len(sources), maxBundleSources)], next)
 }
 
+// orderShardSources prefers the prompt holders while all of this validator's input is late. Every source is then overdue,
+// so slowPeers says nothing, and a holder that has received its push late would also answer late.
+func (f *fetchRound) orderShardSources() []int {
+	sources := f.service.orderSources(f.record.fetch.holders)
+	if f.service.estimateInboundDelay() < bundlePullTimeout {
+		return sources
+	}
+	isPrompt := f.promptHolders.Contains
+	return append(slices.DeleteFunc(slices.Clone(sources), func(peer int) bool { return !isPrompt(peer) }), slices.DeleteFunc(sources, isPrompt)...)
+}
+
 func (f *fetchRound) pullShards(next func()) {
 	s, r := f.service, f.record
 	if r.fetch.holders.Count() < s.coder.GetDataShardCount() || !f.hasMemoryForBundle() {
@@ -133,7 +147,7 @@ func (f *fetchRound) pullShards(next func()) {
 		return
 	}
 	encoding := s.getCurrentEncoding(r.attempt)
-	r.fetch.requestID = s.pullShards(encoding, f.ownShard, s.orderSources(r.fetch.holders), func(shards []*pb.Shard) {
+	r.fetch.requestID = s.pullShards(encoding, f.ownShard, f.orderShardSources(), func(shards []*pb.Shard) {
 		if shards == nil {
 			next()
 			return
