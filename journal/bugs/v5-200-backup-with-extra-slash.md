@@ -16,3 +16,5 @@ A second version compared the two schemes, and made a receipt 284 bytes larger t
 **Cost.** Two such URLs need plain spellings, also if their hosts differ. No comparison of text finds a symbolic link, one store under two schemes or host names, or the spellings of an unlisted scheme.
 
 **Rejected design.** Comparing the names without their slashes needs a function that the predicates' environment lacks, and adding one changes which votes are valid.
+
+**What stays open.** A model that tested the last version still committed a backup inside its resource with `S3:///`, `//data.v1/`, `dbfs:///` and the port 8020 of `hdfs`.

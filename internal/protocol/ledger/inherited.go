@@ -49,10 +49,12 @@ func (l *Ledger) trackInheritedResult(result *pb.Claim, timeMs int64) {
 func (l *Ledger) upgradeConflicts() {
 	a, c, windowMs := &l.authorizations, &l.conflicts, l.log.Parameters.GetExecutionWindowMs()
 	a.FirstVersion5Index, a.FirstVersion5Height = new(l.getFirstIndexOfBlock()), l.header.GetHeight()
+	if l.log.Sequence > 0 {
+		l.resolutions.addDigest(hashUpgradeSequence(l.log.Sequence), l.timeMs)
+	}
 	if a.FirstFootprintIndex == nil || a.GetFirstFootprintIndex() == a.GetFirstVersion5Index() {
 		return
 	}
-	l.resolutions.addDigest(hashUpgradeSequence(l.log.Sequence), l.timeMs)
 	a.Inherited = cmp.Or(a.Inherited, &pb.InheritedAuthorizations{})
 	a.Inherited.AppliedAtMs = max(a.Inherited.AppliedAtMs, l.timeMs)
 	if len(l.history.correctionIndexes) > 0 {

@@ -53,3 +53,13 @@ func TestTeamApprovesNoEscalationOfAConfigurationThatEndedBeforeVersion5(t *test
 		h.applyAction(h.draftResolution(earlier, true))
 	}
 }
+
+func TestTeamApprovesNoEscalationOfAConfigurationThatEndedInVersion3(t *testing.T) {
+	h := newClaimHarnessInVersion(t, version3)
+	earlier, attestor := h.escalateFirewallChange(1), h.Log.FindDomain("firewall").Policy.Source.GetObligations()[0].GetAttestors()[0]
+	h.applyAction(h.draftChange(&pb.Operation{Body: &pb.Operation_RegisterAttestor{RegisterAttestor: &pb.Attestor{Name: attestor, PublicKey: genesistest.DeriveKey("new").GetPublicKey()}}}))
+	h.blockVersion = signing.ProtocolVersion
+	h.executeBlock(0)
+	h.applyAction(h.draftChange(newTeam("pay")))
+	h.requireRejected(h.draftReview(earlier, true, "pay", "pay-0"), "before the upgrade")
+}
