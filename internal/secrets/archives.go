@@ -129,7 +129,11 @@ func (s *Scanner) scanOutsideZipMembers(content []byte, archive *zip.Reader, dep
 	start := 0
 	for _, member := range members {
 		if start < member.start {
-			if err := s.scanEmbeddedStreams(content[start:member.start], member.start-start, depth); err != nil {
+			gap := content[start:member.start]
+			if headerOffset := bytes.LastIndex(gap, []byte(zipMagic)); headerOffset >= 0 && member.start < len(content) { // It is that of the member.
+				gap = gap[:headerOffset]
+			}
+			if err := s.scanEmbeddedStreams(gap, len(gap), depth); err != nil {
 				return err
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 )
 
@@ -15,11 +16,11 @@ var colorSequence = regexp.MustCompile(`\x1b(?:\[[0-?]*[ -/]*[@-~]|\(B)`)
 // decodeBinaryEscapes yields each line in which an escape stands for a byte outside ASCII, such as a compressed body in a log.
 // unescapeInPlace keeps those escapes, and changes line feeds.
 func decodeBinaryEscapes(text *indexedText, yield func(int, []byte) bool) {
-	for _, marker := range []byte(`\%`) {
+	for _, syntax := range []escapeSyntax{{'\\', utf8.RuneSelf - 1}, {'\\', unicode.MaxLatin1}, {'%', 0}} {
 		offset := 0
 		for line := range bytes.Lines(text.bytes) {
-			if hasBinaryEscape(line, marker) {
-				if text.decoded = appendUnescapedBytes(text.decoded[:0], line, marker); !yield(offset, text.decoded) {
+			if syntax.hasBinaryEscape(line) {
+				if text.decoded = syntax.appendUnescapedBytes(text.decoded[:0], line); !yield(offset, text.decoded) {
 					return
 				}
 			}
@@ -28,10 +29,16 @@ func decodeBinaryEscapes(text *indexedText, yield func(int, []byte) bool) {
 	}
 }
 
-func hasBinaryEscape(line []byte, marker byte) bool {
-	for offset := bytes.IndexByte(line, marker); offset >= 0; offset = bytes.IndexByte(line, marker) {
+// escapeSyntax has the first byte of its escapes, and the last code point that stands for one byte. JSON holds bytes as Latin-1.
+type escapeSyntax struct {
+	marker      byte
+	maxByteRune rune
+}
+
+func (s escapeSyntax) hasBinaryEscape(line []byte) bool {
+	for offset := bytes.IndexByte(line, s.marker); offset >= 0; offset = bytes.IndexByte(line, s.marker) {
 		value, isRune, length := parseEscape(line[offset:])
-		if value >= utf8.RuneSelf && !isRune {
+		if value >= utf8.RuneSelf && value <= unicode.MaxLatin1 && isRune == (s.maxByteRune >= utf8.RuneSelf) {
 			return true
 		}
 		line = line[offset+length:]
@@ -39,10 +46,10 @@ func hasBinaryEscape(line []byte, marker byte) bool {
 	return false
 }
 
-func appendUnescapedBytes(decoded, line []byte, marker byte) []byte {
-	for offset := bytes.IndexByte(line, marker); offset >= 0; offset = bytes.IndexByte(line, marker) {
+func (s escapeSyntax) appendUnescapedBytes(decoded, line []byte) []byte {
+	for offset := bytes.IndexByte(line, s.marker); offset >= 0; offset = bytes.IndexByte(line, s.marker) {
 		value, isRune, length := parseEscape(line[offset:])
-		if decoded = append(decoded, line[:offset]...); isRune {
+		if decoded = append(decoded, line[:offset]...); isRune && value > s.maxByteRune {
 			decoded = utf8.AppendRune(decoded, value)
 		} else {
 			decoded = append(decoded, byte(value))
@@ -59,8 +66,8 @@ func parseEscape(text []byte) (value rune, isRune bool, length int) {
 		if code, err := strconv.ParseUint(escape[1:3], 16, 8); err == nil {
 			return rune(code), false, 3
 		}
-	} else if strings.HasPrefix(escape, `\'`) {
-		return '\'', false, 2
+	} else if strings.HasPrefix(escape, `\'`) || strings.HasPrefix(escape, `\/`) {
+		return rune(escape[1]), false, 2
 	} else if value, isRune, rest, err := strconv.UnquoteChar(escape, '"'); err == nil {
 		return value, isRune, len(escape) - len(rest)
 	}
@@ -109,6 +116,10 @@ func unescapeInPlace(text []byte) []byte {
 			case 'x':
 				if code, isValid := parseASCIICode(text[index+2:], 2); isValid {
 					character, index = code, index+3
+				}
+			case '0', '1':
+				if value, _, length := parseEscape(text[index:]); length > 1 {
+					character, index = byte(value), index+length-1
 				}
 			case 'u':
 				if code, isValid := parseASCIICode(text[index+2:], 4); isValid {

@@ -59,8 +59,20 @@ func TestSecretIsFoundInCommonFormsOfTheListedEncodings(t *testing.T) {
 		"C array":            func(text string) string { return "{0x" + wrapLines(hex.EncodeToString([]byte(text)), 2, ",0x") + "}" },
 		"gzip in Go escapes": func(text string) string { return "body=" + strconv.Quote(compressFully(text)) },
 		"the same in JSON":   func(text string) string { return escapeText(strconv.QuoteToASCII(compressFully(text))) },
-		"gzip in a URL":      func(text string) string { return "GET /a/" + url.PathEscape(compressFully(text)) },
-		"grep --color":       func(text string) string { return strings.ReplaceAll(text, "_", "_\x1b[m\x1b[K") },
+		"gzip in Latin-1 in JSON": func(text string) (escaped string) {
+			for _, character := range []byte(compressFully(text)) {
+				escaped += fmt.Sprintf(`\u%04x`, character)
+			}
+			return `{"body":"` + escaped + `"}`
+		},
+		"octal escapes": func(text string) (escaped string) {
+			for _, character := range []byte(text) {
+				escaped += fmt.Sprintf(`\%03o`, character)
+			}
+			return escaped
+		},
+		"gzip in a URL": func(text string) string { return "GET /a/" + url.PathEscape(compressFully(text)) },
+		"grep --color":  func(text string) string { return strings.ReplaceAll(text, "_", "_\x1b[m\x1b[K") },
 		"two zips": func(text string) string {
 			return "a\r\n" + createZip("a", strings.Repeat(text, 3)) + "\r\n" + harmlessZip
 		},
@@ -90,6 +102,23 @@ func TestEncryptedZipBesideAnotherIsRefused(t *testing.T) {
 	require.Value(require.Value(writer.CreateHeader(&zip.FileHeader{Name: "a", Flags: zipEncryptionFlag})).Write(generateBytes(64)))
 	require.NoError(t, writer.Close())
 	require.ErrorIs(t, ScanContent([]byte("trace\n"+buffer.String()+createZip("b", "text"))), errUnsupportedFormat)
+}
+
+// The digits 33 are the hexadecimal code of 3, so such a series decodes to itself.
+func TestSeriesOfThreesIsNoNestedEncoding(t *testing.T) {
+	for _, values := range []string{strings.Repeat("3, ", 1440), strings.Repeat("33,", 1440), strings.Repeat("51, ", 1440), strings.Repeat("3, ", 900) + strings.Repeat("5, 4, ", 9) + strings.Repeat("3, ", 900)} {
+		require.NoError(t, ScanContent([]byte(`{"replicas": [`+values+`3]}`)))
+	}
+}
+
+func TestZipOfManySmallFilesIsWithinTheWorkLimit(t *testing.T) {
+	var buffer bytes.Buffer
+	writer := zip.NewWriter(&buffer)
+	for number := range 2000 {
+		require.Value(require.Value(writer.Create(strconv.Itoa(number))).Write([]byte(`{"passed": true}`)))
+	}
+	require.NoError(t, writer.Close())
+	require.NoError(t, ScanContent(buffer.Bytes()))
 }
 
 func TestSixthLevelOfEncodingIsRefused(t *testing.T) {

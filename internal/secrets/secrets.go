@@ -26,6 +26,8 @@ const (
 	chunkBytes = 256 << 10
 	// maxMatchBytes is the length of the longest credential that is recognized, and the overlap of chunks.
 	maxMatchBytes = 8 << 10
+	// minDistinctBytes is less than any encoding of a credential has. Text with fewer, such as 3333, can decode to itself.
+	minDistinctBytes = 8
 	// minCachedPartBytes bounds the size of cleanParts.
 	minCachedPartBytes = 256
 	// maxEncodingDepth bounds nested archives and encodings. Only the work limit bounds nested escapes.
@@ -203,6 +205,9 @@ func (s *Scanner) scanDecoded(decoded []byte, depth int) (err error) {
 	}
 	switch isText := hasText(decoded); {
 	case isText && depth >= maxEncodingDepth:
+		if countDistinctBytes(decoded) < minDistinctBytes {
+			return nil
+		}
 		return errDeepNesting
 	case isText || hasArchivePrefix(decoded) || isBinaryPrivateKey(decoded):
 		err = s.scanFile(decoded, depth+1)
@@ -213,6 +218,16 @@ func (s *Scanner) scanDecoded(decoded []byte, depth int) (err error) {
 		return nil
 	}
 	return err
+}
+
+func countDistinctBytes(content []byte) (count int) {
+	var seen alphabet
+	for _, character := range content {
+		if !seen[character] {
+			seen[character], count = true, count+1
+		}
+	}
+	return count
 }
 
 // moveFinding adds the lines of precedingText to err, if that is a *Finding.

@@ -10,6 +10,8 @@ Found by models that tested the operators' tools and the manual.
 
 A review asked to compare with the judge version in force. A validator's key may read the epochs but not the configuration, and no node runs before the first start. So the check fails closed on the epoch's version, and `--judge-version` names a later one.
 
+A second tester swapped `peer_listen` and `api_listen`, which passed, because all ports answered alike. A request for the API address that arrives at another listener now gets status 421.
+
 **Tests.** `TestUnusableDiskFails` and `hosts.txtar`. That script now sets a small hot window, and expects a failure where it expected the warning.
 
 **Cost.** A host with less free space than its hot window, 64 GiB by default, now fails. After a switch of the model, the command needs the flag.

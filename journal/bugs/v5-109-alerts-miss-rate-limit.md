@@ -11,4 +11,4 @@ An alert on the age of the oldest pending proposal was rejected, because one slo
 
 **Tests.** `TestJudgeFaultStatesTheToleranceOfItsLineage`, and two cases in `deploy/alerts_test.yml`.
 
-**Cost.** Operators must load the new `alerts.yml`. **Remains.** Rate limits that are scattered over the lineages, and miss only the threshold, page only once proposals escalate.
+**Cost.** Operators must load the new `alerts.yml`. **Remains.** Rate limits that are scattered over the lineages, and miss only the threshold, page only once proposals escalate. A second tester also found that a provider which limits every case but passes the probe has no fault at all, because the probe's answer resets `rateLimitedAt`. Then `status` exits with 0 too. That is open, with the script `decisions/rate-limit-on-cases-fires-no-alert`.

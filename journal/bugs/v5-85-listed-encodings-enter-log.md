@@ -16,7 +16,9 @@ Found by a model that tested the Terraform gate.
 **What was tried.** A review proposed to delete all bytes outside an alphabet, and to decode the whole rest. That reads irregular separators too, but needs 31 passes over each text, recurses into its own output, and holds two more copies of an item. Programs that wrap data use one width, and somebody who wants to hide a secret can encrypt it, so the fix covers the regular layouts.
 The first version joined any neighbors. It decoded each digest in JSON with the next member's name, took the letters of English prose for hex, and found "passwords" in fragments of base64 that it had joined with a log's timestamp. Existing tests caught all three.
 
-**Tests.** `missedencodings_test.go`, with 300 seeded compositions of codecs, widths and separators, each with a harmless twin. All four of its tests fail without the fix.
+A second tester found two regressions and two gaps, all fixed since. JSON with 1,440 values of 3 was refused as nested: the joined digits `33` are hex for `3`, so the text decoded to itself. The depth limit now ignores text with fewer than 8 distinct bytes. A zip of 500 tiny files exceeded the work limit, because the scan between members opened each local header again. And neither octal escapes of ASCII nor bytes as `\u00XX` were read.
+
+**Tests.** `missedencodings_test.go`, with 300 seeded compositions of codecs, widths and separators, each with a harmless twin. Each of its tests fails without the fix.
 
 **Cost.** On a shared machine, in one run each, a typical proposal's scan took 1.7 ms instead of 0.56 ms, at the client and at its validator. Of 20,458 source and documentation files of Go, Debian and npm, 144 were refused before. The fix removed one, and added three: two hold zstd in escapes, and one is a table that gzip had compressed 28-fold, which now exceeds the work limit.
 

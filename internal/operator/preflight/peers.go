@@ -151,6 +151,9 @@ func measureSkew(ctx context.Context, self *node.Identity, address string, expec
 		return 0, err
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusMisdirectedRequest {
+		return 0, fmt.Errorf("%s leads to another listener than api_listen", address)
+	}
 	if logID := response.Header.Get(rpc.LogIDHeader); logID != "" && logID != self.Log.ID.String() {
 		return 0, fmt.Errorf("%w, %.64q", errOtherLog, logID)
 	}

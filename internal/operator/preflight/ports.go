@@ -29,6 +29,8 @@ func checkOwnAddresses(ctx context.Context, self *node.Identity) Result {
 	return newResult(name, status, "the log has the addresses %s and %s, which must lead to peer_listen and api_listen: %v", validator.GetPeerAddress(), validator.GetApiAddress(), err)
 }
 
+type isAPIListenerKey struct{}
+
 // openPorts listens on the validator's addresses until closePorts is called, and answers probes on them.
 func openPorts(config node.Config, self *node.Identity) (results []Result, closePorts func()) {
 	// The answer holds only the time and the log ID, so any key may ask.
@@ -36,9 +38,16 @@ func openPorts(config node.Config, self *node.Identity) (results []Result, close
 	if err != nil {
 		return []Result{newResult("ports", StatusFail, "%v", err)}, func() {}
 	}
+	var apiListener net.Listener
 	server := &http.Server{
-		Handler: http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		BaseContext: func(listener net.Listener) context.Context {
+			return context.WithValue(context.Background(), isAPIListenerKey{}, apiListener == nil || listener.Addr().String() == apiListener.Addr().String())
+		},
+		Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			response.Header().Set(rpc.LogIDHeader, self.Log.ID.String())
+			if self.Self >= 0 && request.Host == self.Log.ListPeers()[self.Self].GetApiAddress() && request.Context().Value(isAPIListenerKey{}) == false {
+				response.WriteHeader(http.StatusMisdirectedRequest)
+			}
 		}),
 		TLSConfig: tlsConfig, ReadTimeout: probeTimeout, ErrorLog: log.New(io.Discard, "", 0),
 	}
@@ -52,6 +61,9 @@ func openPorts(config node.Config, self *node.Identity) (results []Result, close
 		if err != nil {
 			results = append(results, newResult(name, StatusFail, "%v; stop the validator before this check", err))
 			continue
+		}
+		if name == "api_listen" {
+			apiListener = listener
 		}
 		listeners, results = append(listeners, listener), append(results, newResult(name, StatusPass, "%s is free", address))
 	}
