@@ -24,8 +24,12 @@ With the fix, all small proposals from 10 s after the load on committed in time.
 
 A wrong guess: the pauses were first exact. A model of one shared link showed that all ingresses then resume together, every 36 s, and repeat the overload.
 
-**Tests.** `TestIngressesPaceLargeBundlesToTheirSharedLink`, which has delays of up to 53 s without the fix, and `TestLargeBundleIsPulledOnceOverAFullLinkAndInTimeFromSilentPeers`.
+**Regressions.** A second tester found that the first version took every delay for congestion. With evidence 2.2 s late, or with lost pushes, 5 of 16 bundles timed out at 30 s. After a partition, clients waited 15 s, and one sequential client on a slow link was paused for 15 s.
+The window now subtracts its shortest delay, begins anew after an outage, and counts only the ingresses that have large bundles. A first try that added the whole target to the shortest delay let the model's delays reach 7 s, so only a quarter is added.
+The 16 bundles then took 10 s and 14 s, against 3.6 s and 1.1 s in release 0.4. The script's longest gaps were 6.6 s and 5.5 s, with 79 and 65 large commits.
 
-**Cost.** A burst of large bundles at an idle ingress starts with one, and at most triples per storage delay. A large bundle whose push is lost is decided 2 s later. If one bundle alone takes longer than the target, the active ingresses take turns.
+**Tests.** `TestIngressesPaceLargeBundlesToTheirSharedLink`, which has delays of up to 53 s without the fix, `TestNeitherDistanceNorAnOutageIsTakenForAFullLink` and `TestLargeBundleIsPulledOnceOverAFullLinkAndInTimeFromSilentPeers`.
+
+**Cost.** A burst of large bundles at an idle ingress starts with one, and at most triples per storage delay. A large bundle whose push is lost is decided 2 s later, and a burst of them needs several such delays. If one bundle alone takes longer than the target, the active ingresses take turns.
 
 **Remains.** At the onset of a flood, every ingress still starts one bundle before it has a measurement (`TestOnsetOfAFloodAtAllIngressesMeetsTheEvidenceTimeout`, expected to fail). Bundles below 512 KiB are limited only by their number.

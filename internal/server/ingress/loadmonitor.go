@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -57,12 +58,15 @@ type loadMonitor struct {
 	unsizedIDs []signing.Digest
 	// overtakenUntil is the start of the newest submission that was stored.
 	overtakenUntil time.Duration
+	// largeAttemptTimes has the time at which each ingress was last seen with an attempt of a large bundle.
+	largeAttemptTimes map[int]time.Duration
 }
 
 func newLoadMonitor(config Config) *loadMonitor {
 	m := &loadMonitor{
 		config: config, window: load.NewWindow(len(config.Log.Validators)), reports: load.NewReports(config.Self, len(config.Log.Validators)),
 		steering: load.NewSteering(config.Log.Leaders), pending: map[signing.Digest]pendingAttempt{}, sampledAt: config.GetElapsed(),
+		largeAttemptTimes: map[int]time.Duration{},
 	}
 	m.controller = load.NewController(
 		load.ControllerConfig{Seed: uint64(config.Self), MemoryBytes: config.MemoryBytes, CoreCount: max(cmp.Or(config.CoreCount, defaultCoreCount), 2), GetElapsed: config.Scheduler.GetElapsed},
@@ -212,8 +216,10 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	parameters := m.config.Speculative.GetGovernance().Log.Parameters
 	m.controller.SetLimits(load.Limits{
 		WindowLimits: limits, MaxPending: min(m.evaluateReports(), m.votes.Update(sample)),
-		MaxOwn:    int(parameters.GetMaxPendingPerIngress()),
-		Transfers: load.TransferLimits{TargetDelay: load.GetTargetTransferDelay(parameters.GetEvidenceTimeoutMs()), IngressCount: sample.ActiveIngressCount},
+		MaxOwn: int(parameters.GetMaxPendingPerIngress()),
+		Transfers: load.TransferLimits{
+			TargetDelay: load.GetTargetTransferDelay(parameters.GetEvidenceTimeoutMs()), IngressCount: m.countLargeIngresses(sample, now), IsUnavailable: sample.IsUnavailable,
+		},
 	})
 
 	// The leader's blocks would queue behind the evidence.
@@ -227,6 +233,21 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	}
 	hint.Preferred, hint.Spare = m.steering.SelectIngresses(sample, m.reports, avoided, minCount)
 	m.hint.Store(hint)
+}
+
+// countLargeIngresses returns the number of ingresses that have had large bundles beside the recent ones of this validator.
+func (m *loadMonitor) countLargeIngresses(sample load.Sample, now time.Duration) int {
+	if sample.HasLargeTicket {
+		for attempt := range m.config.Speculative.ListAttempts() {
+			if attempt.Header.GetEncoding().GetPackedSize() >= load.MinLargeBundleBytes {
+				for ingress := range attempt.GetIngresses().All() {
+					m.largeAttemptTimes[ingress] = now
+				}
+			}
+		}
+	}
+	maps.DeleteFunc(m.largeAttemptTimes, func(_ int, seenAt time.Duration) bool { return now-seenAt > load.TransferIdleTimeout })
+	return len(m.largeAttemptTimes)
 }
 
 // findLongestWait ignores outliers, as after a lost push: submissions that a later one has overtaken, and that have waited

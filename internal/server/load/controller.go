@@ -118,6 +118,7 @@ func (c *Controller) SetLimits(limits Limits) {
 	c.mutex.Lock()
 	defer c.startTicketsAndUnlock()
 	c.limits = limits
+	c.transfers.applyLimits(limits.Transfers, c.config.GetElapsed())
 }
 
 // RecordQueueTime takes the time that a probe has waited for this validator's CPUs. The next one must be due after interval.

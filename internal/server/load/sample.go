@@ -29,6 +29,8 @@ type Sample struct {
 	IsUnavailable      bool
 	ActiveIngressCount int
 	HasRefused         bool
+	// HasLargeTicket means that a large bundle waits here, or awaits storage.
+	HasLargeTicket bool
 	// HasLowRateClient means that one active client is far less active than another.
 	HasLowRateClient bool
 	// IsClusterOverloaded means that more validators than may lie report an overload.

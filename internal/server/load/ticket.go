@@ -175,7 +175,7 @@ func (c *Controller) SampleQueue(sample *Sample) {
 		return err != nil
 	})
 	sample.StartedCount, sample.HasRefused, c.hasRefused = c.total.countStarted(), c.hasRefused, false
-	sample.HasLowRateClient = c.hasLowRateClient()
+	sample.HasLowRateClient, sample.HasLargeTicket = c.hasLowRateClient(), c.total.ticketBytes > 0
 }
 
 func (c *Controller) startTicketsAndUnlock() {

@@ -24,7 +24,7 @@ func floodSharedLink(ingressCount int, bytesPerSecond float64, warmUp time.Durat
 	var transfers []*transfer
 	var controllers []*Controller
 	var started []**Ticket
-	limits := Limits{WindowLimits: WindowLimits{MinStarted: 64, MaxStarted: 64, MaxWaiting: 64}, MaxPending: 1 << 20, Transfers: TransferLimits{GetTargetTransferDelay(10_000), ingressCount}}
+	limits := Limits{WindowLimits: WindowLimits{MinStarted: 64, MaxStarted: 64, MaxWaiting: 64}, MaxPending: 1 << 20, Transfers: TransferLimits{TargetDelay: GetTargetTransferDelay(10_000), IngressCount: ingressCount}}
 	for seed := range uint64(ingressCount) {
 		controllers = append(controllers, NewController(ControllerConfig{Seed: seed, CoreCount: 64, GetElapsed: func() time.Duration { return now }}, limits.WindowLimits))
 	}
@@ -64,6 +64,38 @@ func TestIngressesPaceLargeBundlesToTheirSharedLink(t *testing.T) {
 				t.Errorf("%d ingresses at %g bytes/s use %.2f of the link, with delays of up to %v; expected 0.9 and 5s", ingressCount, bytesPerSecond, utilization, maxDelay)
 			}
 		}
+	}
+}
+
+// storeBundles lets all started bundles end after delay, and returns how many of them there were.
+func (h *controllerHarness) storeBundles(delay time.Duration, duringDelay Limits) (count int) {
+	limits := h.limits
+	started := slices.DeleteFunc(slices.Clone(h.tickets), func(ticket *Ticket) bool {
+		ticket.FinishPreparation()
+		return ticket.state != ticketUnstored
+	})
+	h.now += delay
+	h.SetLimits(duringDelay)
+	h.SetLimits(limits)
+	for _, ticket := range started {
+		ticket.Release()
+	}
+	return len(started)
+}
+
+func TestNeitherDistanceNorAnOutageIsTakenForAFullLink(t *testing.T) {
+	h := newControllerHarness(t, 64, 64, 64)
+	h.limits.Transfers = TransferLimits{TargetDelay: GetTargetTransferDelay(10_000), IngressCount: 16}
+	h.offerTickets("client", 40, MinLargeBundleBytes)
+	var counts []int
+	for range 3 {
+		counts = append(counts, h.storeBundles(2200*time.Millisecond, h.limits))
+	}
+	outage := h.limits
+	outage.Transfers.IsUnavailable = true
+	counts = append(counts, h.storeBundles(9*time.Second, outage), h.storeBundles(time.Millisecond, h.limits))
+	if counts[2] < 4 || counts[4] == 0 {
+		t.Errorf("the rounds stored %d bundles, expected growth in the first three, and no pause after the fourth", counts)
 	}
 }
 
