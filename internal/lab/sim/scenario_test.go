@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
+	"github.com/pilgrim-cloud/declog/internal/server/load"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -89,12 +91,19 @@ func TestSlowEvidenceDoesNotChangeTheLeader(t *testing.T) {
 		term := s.getTerm()
 		end := applyFault(s.nodes[:4], func(n *node) { n.evidenceDelay = 6 * time.Second }, func(n *node) { n.evidenceDelay = 0 })
 		s.startLoad(60, 4*time.Second)
+		var refused *request
 		s.runUntil(4*time.Second, retryDelay, func() error {
-			if !slices.ContainsFunc(s.requests, func(r *request) bool { return errors.Is(r.lastError, ingress.ErrOverloaded) }) {
-				return errors.New("no validator has refused a request as overloaded")
+			for _, n := range s.nodes { // The random load need not have a request for an ingress while that is full.
+				if errors.Is(n.process.replica.GetIngress().CheckSubmission(genesistest.ClientName, 0, load.NoTimeout), ingress.ErrOverloaded) {
+					refused = s.submit(requestOptions{ingress: n})
+					return nil
+				}
 			}
-			return nil
+			return errors.New("no validator refuses requests as overloaded")
 		})
+		if s.runFor(time.Millisecond); !errors.Is(refused.lastError, ingress.ErrOverloaded) {
+			s.failf("%v has the error %v, expected a refusal as overloaded", refused, refused.lastError)
+		}
 		s.runFor(10 * time.Second)
 		if end(); s.getTerm() != term {
 			s.failf("the term went from %d to %d", term, s.getTerm())
