@@ -47,27 +47,33 @@ await assert.rejects(client.claimChanges([approval], gateOptions), {code: 'resol
 const restriction = runDeclog(`restrictions place ${escalation.change.resource} --reason freeze ${operatorKeys}`);
 await assert.rejects(client.claimChanges([approval], {...gateOptions, acceptResolution: true}), {code: 'restricted', message: new RegExp(`because of entry ${restriction.index}$`)});
 
-/** @param {string} idempotencyKey */
-async function commitWithKey(idempotencyKey) {
-  const request = {...readRequest('commit'), idempotencyKey};
-  return {...await client.submit(request), change: request.change};
+/**
+ * The example's evidence may conflict with its own applied commit, so each further authorization has its own resource.
+ * @param {string} name
+ */
+async function approveChange(name) {
+  const change = {...escalation.change, resource: `zone/${name}`};
+  const escalated = await client.submit({change, evidence: []});
+  const {index} = runDeclog(`escalations resolve ${escalated.index} --approve ${operatorKeys}`);
+  return {index, change, receipt: (await client.getResolution(escalated))?.receipt};
 }
+const approvalOptions = {allowSimulation: true, acceptResolution: true};
 
-// The first answer to a claim seems 30 s old, and operators may have withdrawn the commit meanwhile.
+// The first answer to a claim seems 30 s old, and operators may have withdrawn the authorization meanwhile.
 const readMonotonicClock = performance.now;
 for (const isWithdrawn of [false, true]) {
-  const late = await commitWithKey(`late-${isWithdrawn}`);
+  const late = await approveChange(`late-${isWithdrawn}`);
   let readCount = 0;
   performance.now = () => {
     if (++readCount === 2 && isWithdrawn) runDeclog(`withdraw ${late.index} --reason harmful --key operators/operator-0.key`);
     return readCount === 1 ? 0 : 30_000;
   };
-  const result = await client.claimChanges([late], {allowSimulation: true}).then(({index}) => runDeclog(`get ${index}`).outcome, ({code}) => code);
+  const result = await client.claimChanges([late], approvalOptions).then(({index}) => runDeclog(`get ${index}`).outcome, ({code}) => code);
   performance.now = readMonotonicClock;
   assert.equal(result, isWithdrawn ? 'withdrawn' : 'claimed');
 }
 
 // Only the answer to the first claim reveals that the signers of both receipts have retired.
-const beforeRotation = [await commitWithKey('rotation-1'), await commitWithKey('rotation-2')];
+const beforeRotation = [await approveChange('rotation-1'), await approveChange('rotation-2')];
 execFileSync('declog', ['member', 'simulate', '--dir', '.', '--rotate', 'validator-03']);
-for (const authorization of beforeRotation) await client.claimChanges([authorization], {allowSimulation: true});
+for (const authorization of beforeRotation) await client.claimChanges([authorization], approvalOptions);
