@@ -11,6 +11,7 @@ import (
 	"github.com/hashicorp/hcl/v2/hclsyntax"
 	"github.com/tidwall/gjson"
 	"github.com/zclconf/go-cty/cty"
+	"golang.org/x/text/unicode/norm"
 )
 
 // Terraform tracks a marked value through every function, but not a copy that a provider returned without the mark.
@@ -180,7 +181,7 @@ func (g referenceGraph) findReference(pending []sourceReference, isFound func(so
 		skipsInert := strings.HasPrefix(names[len(names)-2], "aws_") && listedAttributes[reference.attribute]
 		isOneMember := names[len(names)-2] == "local" && reference.attribute != ""
 		for _, next := range g[reference.target] {
-			if isOneMember && next.member != "" && next.member != reference.attribute {
+			if isOneMember && next.member != "" && norm.NFC.String(next.member) != norm.NFC.String(reference.attribute) { // OpenTofu normalizes names.
 				continue
 			}
 			if (!isOneOutput || next.argument == reference.attribute) && (!skipsInert || !inertAttributes[next.argument]) {

@@ -83,6 +83,8 @@ func TestPublicMemberOfALocalValueDoesNotDeriveFromItsSecrets(t *testing.T) {
 		{`{ name = "alerts", "name" = COPY }`, ".name", true},
 		{`merge({ name = "alerts" }, { other = COPY })`, ".name", true},
 		{`{ name = local.rest.other }`, ".name", true},
+		{"{ cle\u0301 = COPY }", ".cl\u00e9", true},
+		{"{ cl\u00e9 = COPY }", ".cle\u0301", true},
 	} {
 		source := "locals {\nrest = { other = COPY }\nsettings = " + test.value + "\n}\n" + `resource "aws_sns_topic" "a" { name = local.settings` + test.reference + " }"
 		_, err := readSavedPlan(t, text, strings.ReplaceAll(source, "COPY", "data.aws_sqs_queue.b[0].arn")).ListChanges(nil)
