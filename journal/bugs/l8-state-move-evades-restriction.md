@@ -15,3 +15,5 @@ Known since release 0.4; a model that tested the Terraform connector reproduced 
 **The prefix is fixed too.** Calling it a freeze of the configuration did not change that its objects could leave. No pattern of addresses but `terraform/*` can be drafted now.
 One that is already in force blocks each update and deletion at the gate, because any existing object can have had such an address, and the error says to replace it. A creation has no earlier address, and is compared as before.
 The tests are `TestRestrictionOfAnAddressPrefixCoversAnObjectThatLeftIt` and `exemptions.txtar`. Operators must replace these restrictions before they upgrade their pipelines.
+
+**A second model's check.** Refusing to place such a restriction is not forced by safety, and so narrows the frozen promise T10 without need. The gate's new rule is safe with one in force, at the cost of blocking every update and deletion.

@@ -18,3 +18,5 @@ A second version compared the two schemes, and made a receipt 284 bytes larger t
 **Rejected design.** Comparing the names without their slashes needs a function that the predicates' environment lacks, and adding one changes which votes are valid.
 
 **What stays open.** A model that tested the last version still committed a backup inside its resource with `S3:///`, `//data.v1/`, `dbfs:///` and the port 8020 of `hdfs`.
+
+**State.** Two testers showed that the last edit of the policy passes `S3:///`, `//data.v1/`, `dbfs:///` and `s3a:///` again, as release 0.4 does, and never covered the default port of HDFS. One suggests applying the rule on slashes whenever both names have one scheme. The script is `decisions/other-spelling-hides-backup-inside-resource`.

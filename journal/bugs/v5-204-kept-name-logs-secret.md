@@ -12,3 +12,5 @@ An AWS ID or ARN must end with such a value, or with a name that the provider ha
 **Tests.** `TestKeptIdentifierIsLoggedOnlyIfItsBlockSetsIt`, and `TestOpenTofuPlansThatDifferOnlyInASecretLogTheSameChanges` with 66 generated resources. An earlier test required the leak: it expected a name whose prefix was only in the state.
 
 **Cost.** Beside such a copy, a change of an object with a random ID, such as an instance or a security group, escalates with digests until `declog_public` lists the resource or the outputs.
+
+**Open.** A second tester found two more forms. A null variable counts as configured, although the provider keeps the old name. And only the last segment of an ARN is checked, so a role's secret `path` under `ignore_changes` is logged. The scripts are `terraform/null-argument-logs-secret-name` and `terraform/ignored-path-logs-secret-in-arn`.

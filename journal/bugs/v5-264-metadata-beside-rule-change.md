@@ -11,3 +11,5 @@
 **Test.** `TestChangeOfMetadataIsDecidedBesideThatOfARule`.
 
 **Cost.** Such a plan has one more change, which needs its evidence.
+
+**Open.** A second tester gave a block a new description and a second CIDR. `changesMetadata` compares whole blocks, so the kept rule's new description passed. The script is `terraform/kept-cidr-changes-description-unrestricted`.

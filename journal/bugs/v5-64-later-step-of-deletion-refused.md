@@ -16,3 +16,5 @@ A repeated review is admitted under the claim of the first, which the fix of L15
 **Not chosen.** A first version remembered each admitted deletion in its instance, and so missed a repetition at another one.
 
 **A regression of the fix of V5-54,** found by a model that tested it. An observed deletion is admitted before it has an entry, so the release of its volume escalated. While that domain is observed and not suspended, the release now needs only the absence of a restriction. The test is the end of `TestGatewayDecidesEachDeletionOnce`.
+
+**A second model's check.** The departure from the frozen promise W9 is not forced, because each later step could get its own decision. Except for volumes and claims, the removal of a finalizer needs only `deletionTimestamp` and the absence of a restriction, not an approved deletion.

@@ -18,3 +18,5 @@ The first fix trusted that read too far, as a model that tested it found: the pr
 
 **That remainder is fixed by an escalation.** Under `gate`, a rule or grant commits only if the plan has its group, role or user itself, as a resource or a data source in the same account. One tag or a list of IDs is not enough. An IAM group has no tags, and needs nothing.
 The test is `TestGateCommitsARuleOrGrantOnlyIfThePlanShowsItsOwner`. Plans that name an owner only by a constant now escalate until they have a data source.
+
+**Open.** A second tester planned with `-target`. OpenTofu then keeps the data source's old result in `prior_state`, and `owners.go` takes it for a read of this plan, so a rule was written to a frozen group. `-refresh=false` probably does the same. The script is `terraform/targeted-plan-trusts-unread-owner`.
