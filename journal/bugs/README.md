@@ -9,26 +9,44 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 |---|---|---|
 | [L1](l1-clients-without-a-pin.md) | Closed | clients without a pin accepted a second history |
 | [L2](l2-expired-validator-installs-second-history.md) | Closed | a validator older than the retention period installed another history |
-| [L3](l3-shrink-evicts-irreplaceable-shards.md) | Open | after a shrink, `t` lost disks lost evidence |
+| [L3](l3-shrink-evicts-irreplaceable-shards.md) | Closed | after a shrink, `t` lost disks lost evidence |
 | [L4](l4-objects-without-digest.md) | Closed | objects without a digest counted as redundancy |
+| [L5](l5-reinstalled-simulation-forks.md) | Closed | a simulation that was installed again from the output of `init` had two commits at index 0 |
 | [L6](l6-handover-abandons-rationales.md) | Closed | `member handover` passed although only the departing disk had a rationale |
 | [L7](l7-tags-hidden-by-environment.md) | Open | a hold tag that the environment hid permitted a deletion |
-| [L8](l8-state-move-evades-restriction.md) | Open | `state mv` evaded the restriction of an address |
+| [L8](l8-state-move-evades-restriction.md) | Closed | `state mv` evaded the restriction of an address |
+| [L9](l9-retry-after-eviction.md) | Closed | A keyed retry was executed again after the eviction of its key |
+| [L10](l10-retry-without-a-key.md) | Open | A retry without an idempotency key was executed again |
 | [L11](l11-exempt-change-and-evidence.md) | Open | an exempt change outdated no evidence |
 | [L12](l12-caller-approves-own-change.md) | Closed | A caller approved its own change |
+| [L13](l13-data-written-after-plan.md) | Closed | Data that was written after the plan was deleted without a verified backup |
 | [L14](l14-exempt-tag.md) | Closed | an exempt tag ended a change freeze, or granted access |
+| [L15](l15-admission-counts-as-applied.md) | Closed | A Kubernetes admission counted as applied |
 | [L16](l16-deferred-write-address.md) | Closed | a deferred write was checked and logged under another resource's address |
 | [L17](l17-old-name-from-secret.md) | Open | a deletion logged an old name that came from a secret |
+| [L19](l19-export-hides-commits.md) | Closed | a damaged, foreign or edited export hid commits |
 | [L20](l20-canceled-submission.md) | Closed | A canceled submission kills a validator |
+| [L21](l21-agent-without-probe.md) | Open | a repaired agent that cannot answer the probe stays failed (open) |
 | [L24](l24-minimum-and-budget.md) | Closed | a change committed whose honest rejections exceeded a lineage's budget |
+| [L26](l26-uncounted-draw.md) | Open | liars together with lost disks can give an uncounted draw (open) |
+| [L27](l27-history-exceeds-limit.md) | Closed | the history of writes exceeded its limit |
+| [L30](l30-dropped-proposal-uses-attempt.md) | Open | a proposal that an epoch change drops uses an attempt (open) |
+| [L31](l31-receipt-does-not-prove-waiver.md) | Open | a receipt did not prove its waiver |
 | [L39](l39-goodput-without-margin.md) | Closed | A flood leaves very slow CPUs under 90% of their goodput |
 | [L46](l46-snapshot-without-proof.md) | Closed | a snapshot replaced a damaged log without a proof |
 | [L47](l47-damaged-validator-adopts-second-history.md) | Closed | a damaged validator adopted a second history |
 | [L48](l48-small-hot-window-stops-commits.md) | Closed | validators with a smaller hot window stopped for good |
 | [OA8](oa8-backup-serves-redacted-item.md) | Closed | a read-only backup served a redacted item |
+| [P1](p1-vote-precedes-its-rationale.md) | Open | a rationale is lost with its author's disk just after the vote |
 | [V4-5](v4-5-claim-without-result.md) | Closed | an interrupted `apply` left a claim without a result |
+| [V4-7](v4-7-null-variable.md) | Closed | A null variable counted as an unknown value |
+| [V4-17](v4-17-rewording.md) | Open | rewording gives a client 128 draws (open) |
+| [V4-36](v4-36-member-of-local-value.md) | Open | A public value counted as a secret |
+| [V4-37](v4-37-sibling-of-restricted-object.md) | Closed | One segment of a restricted name blocked a resource |
 | [V4-50](v4-50-votes-differ-from-sample.md) | Closed | `apply --votes` accepted a file that differed from the logged sample |
-| [V4-60](v4-60-second-history-is-not-reported.md) | Open | `status` passed although a second history was proved |
+| [V4-54](v4-54-observed-call-executed-again.md) | Closed | An observed call was executed again |
+| [V4-60](v4-60-second-history-is-not-reported.md) | Closed | a proven second history kept committing |
+| [V4-62](v4-62-unrelated-suspension.md) | Closed | a denial named an unrelated suspension |
 | [V4-63](v4-63-claim-test-timeout.md) | Closed | A test of archived claims reached its time limit |
 | [V5-1](v5-1-deleted-log-segment.md) | Closed | a deleted log segment went unnoticed |
 | [V5-2](v5-2-departed-rationales-after-upgrade.md) | Open | an upgrade lost a departed validator's rationales |
@@ -36,15 +54,15 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-4](v5-4-handover-before-the-change.md) | Closed | `member handover` passed before the ordered change applied |
 | [V5-5](v5-5-offline-transition.md) | Closed | `preflight` passed a lifecycle rule that takes old history offline |
 | [V5-6](v5-6-deleted-safety-file.md) | Closed | a deleted safety file was never written again |
-| [V5-7](v5-7-read-faults.md) | Open | a corrupt inode or a bad sector stopped a validator for good |
+| [V5-7](v5-7-read-faults.md) | Closed | a corrupt inode or a bad sector stopped a validator for good |
 | [V5-8](v5-8-format-accepts-second-history.md) | Closed | `format --from-data` accepted data of a second history |
 | [V5-9](v5-9-successor-restores-operator.md) | Closed | `successor` restored a removed operator |
 | [V5-10](v5-10-successor-drops-restrictions.md) | Closed | a successor silently ended quarantines and restrictions |
-| [V5-11](v5-11-sample-drops-errors.md) | Open | the sample dropped wrong endorsements as near-duplicates |
+| [V5-11](v5-11-sample-drops-errors.md) | Closed | the sample dropped wrong endorsements as near-duplicates |
 | [V5-12](v5-12-missing-votes-weaken-profile.md) | Open | missing votes lowered the threshold and removed vetoes |
 | [V5-13](v5-13-redacted-cases-count.md) | Closed | after a redaction, cases that no judge saw counted as caught |
 | [V5-14](v5-14-observation-drops-settings.md) | Closed | an observation dropped the settings of the last profile |
-| [V5-15](v5-15-agents-lose-rejections.md) | Open | The shipped agents turned a rejection into an abstention or an endorsement |
+| [V5-15](v5-15-agents-lose-rejections.md) | Closed | The shipped agents turned a rejection into an abstention or an endorsement |
 | [V5-16](v5-16-misspelled-votes-file.md) | Closed | another spelling in a votes file disabled its checks |
 | [V5-17](v5-17-pending-proposal-while-uncalibrated.md) | Closed | a pending proposal committed after its domain had become uncalibrated |
 | [V5-18](v5-18-pause-repeats-judge-call.md) | Closed | A pause of a validator repeated a judge call |
@@ -53,18 +71,19 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-21](v5-21-team-approves-ineligible-change.md) | Closed | a team approved a refused change, or the proposal of a revoked key |
 | [V5-22](v5-22-self-approval-through-second-team.md) | Closed | a reviewer approved their own change through a second team |
 | [V5-23](v5-23-answer-for-next-escalation.md) | Closed | `review` gave a piped answer to the next escalation |
-| [V5-24](v5-24-drift-tests-that-cannot-fail.md) | Open | A drift test cannot fail, or names no lineage |
+| [V5-24](v5-24-drift-tests-that-cannot-fail.md) | Closed | A drift test cannot fail, or names no lineage |
 | [V5-25](v5-25-crashing-candidate.md) | Closed | A candidate that crashes on a fifth of the cases passes |
 | [V5-26](v5-26-expired-label.md) | Closed | `judge collect` accepted a case whose date had passed |
 | [V5-27](v5-27-shadow-after-redaction.md) | Closed | A shadow judge gets an item after its redaction |
 | [V5-28](v5-28-labels-exclude-sound-lineage.md) | Closed | Labels exclude a sound lineage that rejects slowly |
 | [V5-29](v5-29-early-label-and-comma.md) | Closed | an early label, or a comma in a source, prevented calibration |
+| [V5-30](v5-30-degenerate-output.md) | Open | a model with degenerate output counted as healthy |
 | [V5-31](v5-31-late-result.md) | Closed | a late result outdated no evidence |
 | [V5-32](v5-32-retry-stops-blocking.md) | Closed | a retry stopped blocking dependent changes seconds after its pass |
 | [V5-33](v5-33-corrupt-backup-omitted.md) | Closed | after a refusal for a corrupt backup, the proposer omitted that report and committed |
 | [V5-34](v5-34-newer-rule-set.md) | Closed | a refusal on a newer rule set withdrew nothing |
 | [V5-35](v5-35-record-without-member.md) | Closed | a refusal on a record that lacks a member withdrew nothing |
-| [V5-36](v5-36-slow-clocks.md) | Open | slow clocks passed conflicting and withdrawn changes |
+| [V5-36](v5-36-slow-clocks.md) | Closed | slow clocks passed conflicting and withdrawn changes |
 | [V5-37](v5-37-older-item-replaces-denial.md) | Closed | under clock skew, an older item replaced a denial |
 | [V5-38](v5-38-approvals-without-single-use.md) | Closed | Under a policy without `single_use`, old and expired approvals passed |
 | [V5-39](v5-39-reads-that-return-credentials.md) | Closed | actions that return credentials counted as plain reads |
@@ -77,18 +96,33 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-46](v5-46-older-refusal-withdraws-approval.md) | Closed | a refusal on older evidence withdrew an approval |
 | [V5-47](v5-47-reserved-resource-name.md) | Closed | a change of the resource `#any resource` blocked unrelated claims |
 | [V5-48](v5-48-second-failure.md) | Closed | a second failure was not recorded |
+| [V5-49](v5-49-retry-after-retention.md) | Open | a retry committed again once retention had deleted its decision |
 | [V5-50](v5-50-http2-reset-repeats-call.md) | Closed | After an HTTP/2 reset, one claimed call reached the upstream system three times |
 | [V5-51](v5-51-mcp-403-repeats-call.md) | Closed | After a 403 that followed the execution, one MCP call ran seven times |
-| [V5-52](v5-52-volume-update-destroys-data.md) | Open | An unguarded update of a volume destroyed data under a legal hold |
+| [V5-52](v5-52-volume-update-destroys-data.md) | Closed | An unguarded update of a volume destroyed data under a legal hold |
 | [V5-53](v5-53-error-responses-attested.md) | Closed | Error responses were attested as a verified backup and as "no hold" |
-| [V5-54](v5-54-half-bound-claim-and-missing-etags.md) | Open | A half-bound claim was attested as without a volume, and an outdated copy as a backup |
+| [V5-54](v5-54-half-bound-claim-and-missing-etags.md) | Closed | A half-bound claim was attested as without a volume, and an outdated copy as a backup |
+| [V5-55](v5-55-keyed-call-executed-twice.md) | Closed | A pause or overlapping retries executed a keyed call twice |
+| [V5-56](v5-56-retries-overrule-withdrawal.md) | Closed | Two retries overruled a withdrawal |
+| [V5-57](v5-57-accepted-counts-as-applied.md) | Closed | Status 202 counted as applied |
+| [V5-58](v5-58-executed-call-recorded-as-failed.md) | Closed | An executed call was recorded as failed |
+| [V5-59](v5-59-executed-call-answered-pending.md) | Closed | An executed call was answered as pending or refused |
 | [V5-60](v5-60-owned-snapshot-counts-as-backup.md) | Closed | A snapshot that is deleted with its volume was attested as a backup |
+| [V5-61](v5-61-other-name-evades-restriction.md) | Closed | Another Unicode spelling, or the webhook's name of a namespace, evaded a restriction |
+| [V5-62](v5-62-request-affects-another-object.md) | Closed | An admitted request affected another object, or had another effect, than was decided |
 | [V5-63](v5-63-empty-list-approves-everyone.md) | Closed | `clients = []` extended a standing approval to everyone |
-| [V5-66](v5-66-location-reveals-upstream-path.md) | Open | `Location` revealed the credential in an upstream URL |
+| [V5-64](v5-64-later-step-of-deletion-refused.md) | Closed | The webhook refused a later step of an approved deletion |
+| [V5-65](v5-65-mcp-result-rounds-integers.md) | Closed | The MCP proxy rounded large integers in a result |
+| [V5-66](v5-66-location-reveals-upstream-path.md) | Closed | `Location` revealed the credential in an upstream URL |
 | [V5-67](v5-67-withdrawn-oidc-key-stays-valid.md) | Closed | A key that the issuer had withdrawn stayed valid |
+| [V5-68](v5-68-sigterm-abandons-call.md) | Closed | SIGTERM, or an outage of the log, discarded a known result |
 | [V5-69](v5-69-mcp-failure-affects-other-calls.md) | Closed | One MCP call's failure blocked the others, or made them `unknown` |
 | [V5-70](v5-70-paused-mcp-server-defeats-timeout.md) | Closed | A paused MCP server made calls hang past their timeout |
-| [V5-72](v5-72-dead-connections.md) | Open | After a dead connection or child process, every call is unknown |
+| [V5-71](v5-71-retry-of-deletion-unavailable.md) | Closed | The retry of an executed deletion stayed unavailable |
+| [V5-72](v5-72-dead-connections.md) | Closed | After a dead connection or child process, every call is unknown |
+| [V5-73](v5-73-example-issuer-refuses-service-accounts.md) | Closed | The example issuer refused Kubernetes service accounts |
+| [V5-74](v5-74-strict-mcp-server-cannot-start.md) | Closed | The gateway could not start some conforming MCP servers |
+| [V5-75](v5-75-versioned-backup-and-unicode-tag.md) | Closed | A versioned backup or a non-ASCII tag blocked an S3 attestation |
 | [V5-76](v5-76-gateway-and-walkthrough-domain.md) | Closed | The gateway cannot use the walkthrough's domain |
 | [V5-77](v5-77-replica-destroyed.md) | Closed | a table's deletion destroyed its replica under a legal hold |
 | [V5-78](v5-78-unknown-value-evades-restriction.md) | Closed | an unknown value or a new object evaded a restriction |
@@ -98,51 +132,86 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-82](v5-82-sensitive-call-in-other-syntax.md) | Closed | a call of `sensitive()` in another syntax was missed |
 | [V5-83](v5-83-blocked-write-removes-mark.md) | Closed | a blocked write removed a sensitivity mark |
 | [V5-84](v5-84-untrusted-provider-runs.md) | Closed | an untrusted provider ran before it was refused |
+| [V5-85](v5-85-listed-encodings-enter-log.md) | Closed | the secret scan missed credentials in encodings that it claimed to read |
 | [V5-86](v5-86-apply-records-wrong-result.md) | Closed | `apply` recorded a failed write as applied, and an applied one as failed |
+| [V5-87](v5-87-ordinary-resource-cannot-escalate.md) | Open | Ordinary resources ended with an error, so nobody could approve them |
 | [V5-88](v5-88-javascript-claims-after-epoch-1.md) | Closed | the JavaScript gate refused its granted claim after the first epoch |
 | [V5-89](v5-89-archived-redaction-never-applies.md) | Closed | a redaction of many archived entries never applied |
+| [V5-90](v5-90-zero-entry-lease.md) | Closed | `entry_lease_seconds = 0` silently meant 300 |
+| [V5-91](v5-91-liar-hides-search-result.md) | Closed | one liar hid an escalation from a search by domain |
+| [V5-92](v5-92-search-by-id-omits-entries.md) | Closed | a search by ID returned only the first of several entries |
+| [V5-93](v5-93-reused-key-returns-earlier-decision.md) | Closed | a lookup by a reused key returned the earlier decision |
+| [V5-94](v5-94-final-refusal-of-a-retry.md) | Closed | a retry got a final refusal although its proposal committed |
+| [V5-95](v5-95-derived-client-misses-own-key.md) | Closed | a client from `WithIdentity` got a false `ErrNotFound` for its own key |
 | [V5-96](v5-96-successor-answers-for-old-log.md) | Closed | a successor's answers counted for the old log |
 | [V5-97](v5-97-escalations-ignore-pin.md) | Closed | `escalations list` ignored the pin |
+| [V5-98](v5-98-explain-contradicts-gate.md) | Closed | `explain` contradicted the gate on withdrawals |
+| [V5-99](v5-99-status-passes-while-nothing-commits.md) | Closed | `status` exited with 0 while nothing could commit |
+| [V5-100](v5-100-recount-with-export-misses-commits.md) | Closed | with an export, `recount` missed commits of release 0.1 |
+| [V5-101](v5-101-rationales-of-slow-judges.md) | Closed | archived rationales of slow judges were unreadable |
+| [V5-102](v5-102-page-shows-stale-or-false-states.md) | Open | The web page showed stale or false states |
+| [V5-103](v5-103-sample-of-deleted-range.md) | Closed | `audit --sample` reported failures of entries that do not exist |
+| [V5-104](v5-104-preflight-passes-unusable-host.md) | Closed | `preflight` passed a host that cannot work |
+| [V5-105](v5-105-proposal-file-drops-caller.md) | Closed | a proposal file dropped `Caller` |
+| [V5-106](v5-106-record-fails-on-release-2.md) | Closed | on validators of release 0.2, the gate passed but `record` failed |
+| [V5-107](v5-107-removal-limit.md) | Closed | a change removed more validators than the manual permitted |
 | [V5-108](v5-108-s3-error-under-status-200.md) | Closed | an S3 error under status 200 counted as an empty listing |
+| [V5-109](v5-109-alerts-miss-rate-limit.md) | Open | no alert for a rate limit, and an alert with an earlier state |
+| [V5-110](v5-110-escalation-not-announced-or-listed.md) | Closed | An open escalation was never announced, or not listed |
+| [V5-111](v5-111-ordinary-files-refused.md) | Closed | ordinary files were refused without their cause |
 | [V5-112](v5-112-lookups-stop-commits.md) | Closed | one client's lookups stopped all commits |
 | [V5-113](v5-113-backlog-fills-disk.md) | Open | a backlog doubled the data on disk |
+| [V5-114](v5-114-overload-of-links.md) | Open | an overload of the links stopped all commits |
 | [V5-115](v5-115-unsealed-entries-never-arrive.md) | Closed | a returning validator never got the unsealed entries |
+| [V5-116](v5-116-catch-up-waits-for-silent-peers.md) | Open | catching up waited for dead and silent peers |
+| [V5-117](v5-117-hung-credential-process.md) | Closed | one hung `credential_process` stopped sealing for good |
+| [V5-118](v5-118-slow-link-catch-up.md) | Closed | over a slow link, catching up took a minute and a large shard was never repaired |
+| [V5-119](v5-119-crafted-evidence-blocks-scans.md) | Closed | crafted evidence blocked other clients' scans for minutes |
+| [V5-120](v5-120-requests-exceed-memory-budget.md) | Closed | a reviewer's requests took three times the memory budget |
+| [V5-121](v5-121-liar-exhausts-client-memory.md) | Closed | one liar exhausted the memory of either client |
+| [V5-122](v5-122-liar-stalls-download.md) | Closed | one liar stalled a download until its timeout |
+| [V5-123](v5-123-cluster-unreachable-after-move-back.md) | Closed | no client reached a cluster that had moved back to earlier addresses |
+| [V5-124](v5-124-executor-stops-at-future-date.md) | Closed | one future-dated entry stopped the example executor at every start |
+| [V5-125](v5-125-clock-after-2157.md) | Closed | a validator that started with a date after 2157 hung once its clock was corrected |
 | [V5-126](v5-126-mptcp-listener.md) | Closed | CI fails on a kernel with MPTCP |
 | [V5-127](v5-127-output-overwrites-key.md) | Closed | an output flag overwrote a private key |
 | [V5-128](v5-128-handover-beside-lost-evidence.md) | Closed | `member handover` reported a complete history beside lost evidence |
 | [V5-129](v5-129-team-overrides-denial.md) | Open | a team approved a change that operators had denied, and a path outside its scope |
-| [V5-130](v5-130-old-votes-and-split-lineages.md) | Open | old votes, a candidate without a veto, and split lineages |
+| [V5-130](v5-130-old-votes-and-split-lineages.md) | Closed | old votes, a candidate without a veto, and split lineages |
 | [V5-131](v5-131-further-wrong-passes.md) | Open | eight further wrong passes |
 | [V5-132](v5-132-firewall-form-and-volume-holds.md) | Closed | a second /24 could be approved in another form, and a hold on a volume withdrew nothing |
 | [V5-133](v5-133-wildcard-and-configured-header.md) | Closed | The approval of one path forwarded another, and a configured header caused a resend |
+| [V5-134](v5-134-canceled-mcp-call.md) | Open | A canceled MCP call was forwarded |
 | [V5-134](v5-134-masked-hold-and-dropped-condition.md) | Open | A later record hid another source's hold, and `If-Match` was dropped |
+| [V5-135](v5-135-short-lines-and-octal-dumps.md) | Closed | the secret scan missed short lines of base64 and octal dumps |
 | [V5-136](v5-136-export-gap-and-unwritten-output.md) | Closed | a resumed export left a gap, and `audit` ignored a full output |
+| [V5-137](v5-137-late-handover.md) | Open | a replacement's handover was late in `declog chaos` with 64 validators |
 | [V5-138](v5-138-approval-beside-revocation.md) | Closed | an approval passed after the revocation of its attestor in the same block |
 | [V5-139](v5-139-mcp-ignores-idempotency-header.md) | Closed | MCP calls ignored the header `Idempotency-Key` |
 | [V5-140](v5-140-map-iteration-changes-call-id.md) | Closed | A mapping that iterated over an object gave each retry another call ID |
 | [V5-141](v5-141-slow-recorder.md) | Open | a recorder's clock that was 1 s behind let both copies of some data be deleted |
-| [V5-142](v5-142-parallel-equal-calls.md) | Open | Parallel equal calls stay pending |
+| [V5-142](v5-142-parallel-equal-calls.md) | Closed | Parallel equal calls stay pending |
 | [V5-143](v5-143-javascript-gate-future-date.md) | Closed | the JavaScript gate passed an authorization from the future |
-| [V5-144](v5-144-fast-gateway-clock.md) | Open | A gateway's clock that is 5 s ahead refuses approved calls |
-| [V5-145](v5-145-gateway-trusts-its-clock.md) | Open | The gateway decides a call's state by its own clock |
+| [V5-144](v5-144-fast-gateway-clock.md) | Closed | A gateway's clock that is 5 s ahead refuses approved calls |
+| [V5-145](v5-145-gateway-trusts-its-clock.md) | Closed | The gateway decides a call's state by its own clock |
 | [V5-146](v5-146-paused-process-holds-pin.md) | Closed | one paused process stopped every client that shared its pin |
-| [V5-147](v5-147-outage-consumes-approval.md) | Open | A short outage of an HTTP upstream server uses up an approval |
-| [V5-148](v5-148-conflicting-calls-refused.md) | Open | Concurrent conflicting calls get a final refusal |
+| [V5-147](v5-147-outage-consumes-approval.md) | Closed | A short outage of an HTTP upstream server uses up an approval |
+| [V5-148](v5-148-conflicting-calls-refused.md) | Closed | Concurrent conflicting calls get a final refusal |
 | [V5-149](v5-149-unknown-provisioner-connection.md) | Closed | a provisioner could run on a host that no plan showed |
 | [V5-150](v5-150-recover-after-missed-deletion.md) | Closed | `recover` wrote nothing if one of `t+1` stores had missed a deletion |
 | [V5-151](v5-151-recover-writes-redacted-item.md) | Closed | `recover` wrote an item that one of its stores recorded as redacted |
-| [V5-152](v5-152-recount-ignores-condition.md) | Open | `recount` blames the attestor of an obligation that does not apply |
+| [V5-152](v5-152-recount-ignores-condition.md) | Closed | `recount` blames the attestor of an obligation that does not apply |
 | [V5-153](v5-153-survey-keeps-outdated-report.md) | Closed | a waiting handover or change ignored a validator that failed meanwhile |
 | [V5-154](v5-154-conversion-with-unmounted-store.md) | Open | the conversion skipped the rationales of an unmounted object store |
-| [V5-155](v5-155-legal-hold-after-long-stop.md) | Open | retention deleted the ballots of a held entry that was pending during a long stop |
-| [V5-156](v5-156-explain-omits-refusal.md) | Open | `explain` omits some withdrawals by a refusal |
+| [V5-155](v5-155-legal-hold-after-long-stop.md) | Closed | retention deleted the ballots of a held entry that was pending during a long stop |
+| [V5-156](v5-156-explain-omits-refusal.md) | Closed | `explain` omits some withdrawals by a refusal |
 | [V5-157](v5-157-backup-inside-an-arn.md) | Closed | two log groups that held each other's backup were both deleted |
 | [V5-158](v5-158-header-record-withdraws.md) | Closed | a header line in an approval withdrew another client's commit |
 | [V5-159](v5-159-hold-in-another-spelling.md) | Closed | a hold did not withdraw a commit of another spelling of its resource |
 | [V5-160](v5-160-explain-after-upgrade.md) | Closed | after the upgrade, `explain` omitted withdrawals by earlier refusals |
 | [V5-161](v5-161-read-only-role-refused.md) | Open | the revised access policy refused read-only roles |
 | [V5-162](v5-162-outage-after-shrink-fills-disk.md) | Closed | An outage of object stores after a shrink fills the disk for good |
-| [V5-163](v5-163-gradual-outage-escalates.md) | Open | An outage with a gradual onset escalated valid proposals |
+| [V5-163](v5-163-gradual-outage-escalates.md) | Closed | An outage with a gradual onset escalated valid proposals |
 | [V5-164](v5-164-three-brief-outages-escalate.md) | Open | Three outages of 1 s escalated a valid proposal |
 | [V5-165](v5-165-lost-mcp-session-completes-call.md) | Closed | After a lost MCP session, a call that never ran was `completed` |
 | [V5-166](v5-166-slow-mcp-handshake.md) | Closed | A remote MCP server with a slow handshake never got a write |
@@ -150,11 +219,11 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-168](v5-168-stored-budget-below-one-member.md) | Open | after the upgrade, one stopped validator stopped all commits |
 | [V5-169](v5-169-second-deferred-group-blocked.md) | Closed | `apply` blocked the second of two groups that differ only in an inline rule |
 | [V5-170](v5-170-review-retries-final-refusal.md) | Closed | `review` retried an approval that the ledger had refused for good |
-| [V5-171](v5-171-recount-ignores-enforced-minimum.md) | Open | `recount` passed a commit that the enforced minimums would not give |
-| [V5-172](v5-172-cost-of-required-minimums.md) | Open | four tests, and that of a hanging model, miss their limits under the required minimums (open) |
-| [V5-173](v5-173-hanging-lineage-admits-proposals.md) | Open | Proposals are admitted while a lineage of two hangs |
-| [V5-180](v5-180-default-group-evades-restriction.md) | Open | `aws_default_security_group` rewrote a restricted group |
-| [V5-181](v5-181-import-logs-secret-name.md) | Open | an import with an update logged a secret name |
+| [V5-171](v5-171-recount-ignores-enforced-minimum.md) | Closed | `recount` passed a commit that the enforced minimums would not give |
+| [V5-172](v5-172-cost-of-required-minimums.md) | Open | four tests missed their limits under the required minimums |
+| [V5-173](v5-173-hanging-lineage-admits-proposals.md) | Closed | Proposals are admitted while a lineage of two hangs |
+| [V5-180](v5-180-default-group-evades-restriction.md) | Closed | `aws_default_security_group` rewrote a restricted group |
+| [V5-181](v5-181-import-logs-secret-name.md) | Closed | an import with an update logged a secret name |
 | [V5-190](v5-190-old-client-releases-validator.md) | Closed | the client of 0.4 released a validator with an unfinished handover |
 | [V5-191](v5-191-second-replacement-never-finishes.md) | Closed | the second replacement of one index never finished its handover |
 | [V5-192](v5-192-backup-ignores-old-anchor.md) | Closed | a read-only validator ignored the deletions in its anchor of release 0.4 |
@@ -163,13 +232,32 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-195](v5-195-hold-record-taken-for-header.md) | Closed | A hold record without its resource was taken for a header |
 | [V5-196](v5-196-case-error-occupies-judge-slot.md) | Closed | An error on a case occupied a judge slot for 5 s |
 | [V5-197](v5-197-unanswered-mcp-handshake.md) | Closed | One unanswered `initialize` blocked all writes to an MCP server |
-| [V5-198](v5-198-rationales-after-quorum-loss.md) | Open | Rationales stay undispersed after a brief loss of the quorum |
-| [V5-199](v5-199-repaired-hole-needs-restart.md) | Open | Intact blocks above a repaired hole are ignored until another restart |
+| [V5-198](v5-198-rationales-after-quorum-loss.md) | Closed | Rationales stay undispersed after a brief loss of the quorum |
+| [V5-199](v5-199-repaired-hole-needs-restart.md) | Closed | Intact blocks above a repaired hole are ignored until another restart |
 | [V5-200](v5-200-backup-with-extra-slash.md) | Open | A backup inside the deleted resource commits with a fourth slash |
 | [V5-201](v5-201-late-pull-responses.md) | Closed | Late responses to pulls kept a slow link full |
-| [V5-202](v5-202-forced-replacement-hides-departure.md) | Open | After a forced second replacement, `member handover` omits an unfinished departure |
+| [V5-202](v5-202-forced-replacement-hides-departure.md) | Closed | After a forced second replacement, `member handover` omitted an unfinished departure |
 | [V5-203](v5-203-upgrade-blocks-changes.md) | Open | After the upgrade, a change is refused if the last epoch of release 0.4 removed a validator |
 | [V5-204](v5-204-kept-name-logs-secret.md) | Open | An update logs a secret name that the block no longer configures |
+| [V5-205](v5-205-expiry-beyond-attempt-limit.md) | Closed | an entry that no client could verify stopped every reader of the log |
+| [V5-210](v5-210-children-recovery-with-rationales.md) | Closed | a lost header could not be recovered on a log with rationales |
+| [V5-230](v5-230-late-receiver-asks-late-holders.md) | Closed | a validator with late input pulled shards from the late holders |
+| [V5-250](v5-250-hold-on-terminating-claim.md) | Closed | A hold on a terminating claim ended with that claim |
+| [V5-260](v5-260-freeze-in-inline-rule.md) | Closed | A change freeze in an inline rule's description was missed |
+| [V5-261](v5-261-policy-variable-evades-restriction.md) | Closed | A policy variable evaded the restriction of grants |
+| [V5-262](v5-262-grant-evades-bucket-restriction.md) | Closed | A grant evaded the restriction of a bucket's name |
+| [V5-263](v5-263-forbidden-change-in-other-notation.md) | Closed | A forbidden change could be approved in another notation |
+| [V5-264](v5-264-metadata-beside-rule-change.md) | Open | A rule's change hid that of its tags from a restriction |
+| [V5-265](v5-265-late-claim-answer-passes.md) | Closed | a late answer to a claim passed after a withdrawal |
+| [V5-266](v5-266-no-successor-for-log-of-release-1.md) | Closed | a log of release 0.1 got no successor without data from after its upgrade |
+| [V5-267](v5-267-restart-ends-overflow-pause.md) | Closed | each restart of a paused validator grew its disk |
+| [V5-268](v5-268-beyond-limit-evades-throttle.md) | Closed | escalations beyond the attempt limit evaded the throttle |
+| [V5-269](v5-269-sample-after-removal.md) | Closed | after one removal of a validator, a domain refused the votes of its sample |
+| [V5-270](v5-270-dev-directory-policies.md) | Closed | an upgraded development directory could not install the shipped policies |
+| [V5-271](v5-271-javascript-claim-after-rotation.md) | Closed | after a key rotation, the JavaScript gate used up an authorization without passing |
+| [V5-272](v5-272-format-refuses-caught-up-data.md) | Closed | `format --from-data` refused a validator that had regained the whole log |
+| [V5-273](v5-273-owner-approves-own-grant.md) | Closed | An owner's approval covered a grant to herself |
+| [V5-274](v5-274-overload-test-depends-on-seed.md) | Closed | a simulator test of slow evidence depended on its seed |
 
 ## The open bugs of release 0.3
 

@@ -55,3 +55,5 @@ So in a log with more than 16 MiB of live resource names, every proposal beyond 
 
 A model that tested these fixes found that a hold beyond the limit still takes no votes while its resource has no authorization and no pending proposal. A later commit on older evidence then passes (`TestUsedUpAttemptsHideNoObjectionFromALaterAuthorization`, an expected failure).
 The fix would be votes on every proposal with attested evidence, which two tests of the limit forbid. It was not tried again.
+
+**The chaos checker.** The fix had loosened its rule on draws beyond the limit. A second model built three histories that the ledger excludes and the checker accepted. Two fail again (`TestDrawThatCanWithdrawNothingIsAViolation`). It still accepts two pending proposals that are both beyond the limit and justify each other's votes.

@@ -18,6 +18,10 @@ Every group of fixes gave finds, and nearly every group had a regression. The re
 | A stricter rule turns a tolerated failure into a final one | V5-19 gave V5-163 and V5-164, whose repair gave V5-196 |
 | An old client reads an absent field as success | V5-190 |
 | A rule for new data is applied to stored data | V5-160, V5-168, V5-192 |
+| A controller takes every delay for the one cause that it was built for | V5-114's pacing throttled distance, lost pushes and partitions |
+| A wider decoder finds structure in harmless data | V5-85 refused a series of threes, because `33` is hex for `3` |
+| A recovery trusts a file by its name | V5-7's first fix took an operator's copy `log.1` for the log |
+| A precise rule replaces a coarse one, and compares names in its own way | V4-36 missed Unicode forms. V5-200 went through three patterns, each with other gaps |
 
 The authors' own scripts and controls passed in each of these cases. So a fix that no second model has attacked should count as untested.
 
@@ -25,6 +29,8 @@ The authors' own scripts and controls passed in each of these cases. So a fix th
 
 - The first fix of L24 loosened five tests, because its higher minimums cost judge calls and goodput. The check found that, and the old limits are back as expected failures (V5-172, V5-173).
 - The digests of the shipped policies seed the simulator's measured profiles. Each edit of a policy therefore moved some lineage's minimum between 2 and 3, and broke a test that assumed one of them.
+- A later edit of the deletion policy failed two more simulator tests. One showed a real fault (V5-230). The other had passed by chance (V5-274). Edit policies once, early, and run the whole simulator next.
+- A fix that escalates more lets the scripts of other bugs pass without reaching their trigger. `preflight` on a small disk does the same. Their tests in Go assert the specific cause.
 - A script that accepts any error can pass for the wrong reason. One did, while the command under test [failed before it began](../bugs/v5-24-drift-tests-that-cannot-fail.md).
 - Five tests failed and two mutants survived only when everything ran on the merged code. One mutant patched a guard that had moved, and the test of the other used a resource type that is no longer exempt.
 

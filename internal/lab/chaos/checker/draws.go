@@ -46,7 +46,7 @@ func (c *checker) checkDraws() {
 func (c *checker) mayWithdrawPending(index int) bool {
 	entry := c.log[index].decodeEntry()
 	for otherIndex := len(c.log) - 1; otherIndex >= 0 && c.log[otherIndex].height >= entry.GetDecision().GetFirstHeight(); otherIndex-- {
-		if other := &c.log[otherIndex]; otherIndex != index && other.hasVotes {
+		if other := &c.log[otherIndex]; otherIndex != index && other.hasVotes && other.outcome != pb.Outcome_OUTCOME_CANARY && other.outcome != pb.Outcome_OUTCOME_OBSERVED {
 			pending := other.decodeEntry()
 			if getResource(pending) == getResource(entry) && pending.GetDecision().GetFirstHeight() <= entry.GetDecision().GetFirstHeight() &&
 				hasNewerEvidence(entry.GetDecision(), pending.GetDecision(), math.MaxInt64) {
@@ -79,8 +79,12 @@ func (c *checker) mayWithdraw(decision *pb.Decision, authorization *logEntry, ap
 // hasNewerEvidence reports whether an objection to an item of decision would withdraw other, whose times count up to maxTimeMs.
 func hasNewerEvidence(decision, other *pb.Decision, maxTimeMs int64) bool {
 	authorizedItems := listBoundItems(other)
+	isSameChange := proto.Equal(decision.GetSignedProposal().GetProposal().GetChange(), other.GetSignedProposal().GetProposal().GetChange())
 	return slices.ContainsFunc(listBoundItems(decision), func(item *pb.ItemSummary) bool {
-		isNewest := true
+		if !isSameChange && (item.GetSingleUse() || item.GetResultDigest() != nil) {
+			return false
+		}
+		isNewest := isSameChange // Only a newer item of the same source withdraws another change.
 		for _, authorized := range authorizedItems {
 			if item.GetIssuedAtMs() <= min(authorized.GetIssuedAtMs(), maxTimeMs) {
 				isNewest = false
