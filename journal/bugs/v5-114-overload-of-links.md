@@ -27,6 +27,7 @@ A wrong guess: the pauses were first exact. A model of one shared link showed th
 **Regressions.** A second tester found that the first version took every delay for congestion. With evidence 2.2 s late, or with lost pushes, 5 of 16 bundles timed out at 30 s. After a partition, clients waited 15 s, and one sequential client on a slow link was paused for 15 s.
 The window now subtracts its shortest delay, begins anew after an outage, and counts only the ingresses that have large bundles. A first try that added the whole target to the shortest delay let the model's delays reach 7 s, so only a quarter is added.
 The 16 bundles then took 10 s and 14 s, against 3.6 s and 1.1 s in release 0.4. The script's longest gaps were 6.6 s and 5.5 s, with 79 and 65 large commits.
+A third tester sent one prompt bundle before the fault. That fixed the shortest delay for good, and bundles timed out again. The delay of a lone bundle at the smallest window now replaces it (`TestDelayThatBeginsAfterAPromptBundleIsNotTakenForAFullLink`). The 16 bundles then took 14 s and 19 s. Doing that already near the smallest window gave 9 s and 11 s, but delays of 5.2 s in the model, whose limit is 5 s.
 
 **Tests.** `TestIngressesPaceLargeBundlesToTheirSharedLink`, which has delays of up to 53 s without the fix, `TestNeitherDistanceNorAnOutageIsTakenForAFullLink` and `TestLargeBundleIsPulledOnceOverAFullLinkAndInTimeFromSilentPeers`.
 

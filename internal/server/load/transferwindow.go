@@ -33,7 +33,7 @@ type TransferLimits struct {
 type transferWindow struct {
 	random    *rand.Rand
 	sizeBytes float64
-	// baseDelay is the shortest delay since the window began anew, which is taken for that of distance.
+	// baseDelay is the shortest delay since the window was smallest, which is taken for that of distance.
 	baseDelay                         time.Duration
 	decreasedAt, endedAt, pausedUntil time.Duration
 }
@@ -61,12 +61,17 @@ func (w *transferWindow) recordEnd(limits TransferLimits, bundleBytes, startedBy
 	if w.endedAt = now; w.sizeBytes == 0 {
 		w.sizeBytes, w.baseDelay = size, maxStorageDelay
 	}
+	// minBytes lets one bundle travel in the whole cluster, so no window can remove the delay that remains then.
+	minBytes := size / float64(max(limits.IngressCount, 1))
+	if startedBytes == bundleBytes && w.sizeBytes <= minBytes {
+		w.baseDelay = maxStorageDelay
+	}
 	w.baseDelay = min(w.baseDelay, delay)
 	switch ratio := float64(delay-w.baseDelay) / float64(max(limits.TargetDelay-w.baseDelay, limits.TargetDelay/4)); {
 	case ratio < 1:
 		w.sizeBytes = max(w.sizeBytes, min(w.sizeBytes+2*min(size, w.sizeBytes)*(1-ratio), 3*float64(startedBytes)))
 	case pushedAt >= w.decreasedAt: // Earlier bundles do not show the effect of the last decrease.
-		w.sizeBytes = max(min(w.sizeBytes, float64(startedBytes))*max(1/ratio, minTransferFactor), size/float64(max(limits.IngressCount, 1)))
+		w.sizeBytes = max(min(w.sizeBytes, float64(startedBytes))*max(1/ratio, minTransferFactor), minBytes)
 		w.decreasedAt = now
 	}
 	if w.sizeBytes < size { // Equal pauses would end together, and overload the links again.

@@ -99,6 +99,19 @@ func TestNeitherDistanceNorAnOutageIsTakenForAFullLink(t *testing.T) {
 	}
 }
 
+func TestDelayThatBeginsAfterAPromptBundleIsNotTakenForAFullLink(t *testing.T) {
+	h := newControllerHarness(t, 64, 64, 64)
+	h.limits.Transfers = TransferLimits{TargetDelay: GetTargetTransferDelay(10_000), IngressCount: 1}
+	h.offerTickets("client", 40, MinLargeBundleBytes)
+	counts := []int{h.storeBundles(50*time.Millisecond, h.limits)}
+	for range 7 {
+		counts = append(counts, h.storeBundles(2600*time.Millisecond, h.limits))
+	}
+	if slices.Max(counts[2:]) < 4 {
+		t.Errorf("the rounds stored %d bundles, expected growth after the first decrease", counts)
+	}
+}
+
 func TestOnsetOfAFloodAtAllIngressesMeetsTheEvidenceTimeout(t *testing.T) {
 	var violation error
 	if maxDelay, _ := floodSharedLink(64, 2.5e6, 0); maxDelay > 10*time.Second {
