@@ -132,7 +132,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-82](v5-82-sensitive-call-in-other-syntax.md) | Closed | a call of `sensitive()` in another syntax was missed |
 | [V5-83](v5-83-blocked-write-removes-mark.md) | Closed | a blocked write removed a sensitivity mark |
 | [V5-84](v5-84-untrusted-provider-runs.md) | Closed | an untrusted provider ran before it was refused |
-| [V5-85](v5-85-listed-encodings-enter-log.md) | Closed | the secret scan missed credentials in encodings that it claimed to read |
+| [V5-85](v5-85-listed-encodings-enter-log.md) | Open | the secret scan missed credentials in encodings that it claimed to read |
 | [V5-86](v5-86-apply-records-wrong-result.md) | Closed | `apply` recorded a failed write as applied, and an applied one as failed |
 | [V5-87](v5-87-ordinary-resource-cannot-escalate.md) | Open | Ordinary resources ended with an error, so nobody could approve them |
 | [V5-88](v5-88-javascript-claims-after-epoch-1.md) | Closed | the JavaScript gate refused its granted claim after the first epoch |
@@ -257,7 +257,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-271](v5-271-javascript-claim-after-rotation.md) | Closed | after a key rotation, the JavaScript gate used up an authorization without passing |
 | [V5-272](v5-272-format-refuses-caught-up-data.md) | Closed | `format --from-data` refused a validator that had regained the whole log |
 | [V5-273](v5-273-owner-approves-own-grant.md) | Closed | An owner's approval covered a grant to herself |
-| [V5-274](v5-274-overload-test-depends-on-seed.md) | Closed | a simulator test of slow evidence depended on its seed |
+| [V5-274](v5-274-overload-test-depends-on-seed.md) | Open | a simulator test of slow evidence depended on its seed |
 
 ## The open bugs of release 0.3
 

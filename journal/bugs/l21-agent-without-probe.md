@@ -6,3 +6,5 @@ A known issue of release 0.4.
 A probe that repeats a case which the agent has assessed before would avoid both, but keeps evidence beyond its redaction. No fix was built.
 
 **Test.** `TestRepairedAgentThatCannotAnswerTheProbeGetsCases`, an expected failure.
+
+**A second model's check.** The argument fails. A probe could read a decided, unredacted case from the store and discard its verdict, or use a case that operators supply.

@@ -25,3 +25,5 @@ A random order alone was rejected on paper: of 16 returning validators, one woul
 ## Cost
 
 The first request for a snapshot over a slow link can be answered `f+1` times.
+
+**State.** Open. The two scripts ran once, on a machine with four times as many runnable threads as CPUs. In one, the first commit followed the heal by 26.6 s, and the other's setup timed out. They need idle CPUs to say whether the fix suffices.

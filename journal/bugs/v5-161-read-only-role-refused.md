@@ -31,3 +31,5 @@ Listing `compute.*.get` would let the roles commit, but `compute.instances.get` 
 ## What remains
 
 The custom role is open (`TestCustomRoleWithAnUnlistedReadIsNotRefused`, an expected failure). An obligation is met or refuses, and `match` sees no evidence. So a policy can only escalate every custom role, also those with plain reads, or refuse this one. A third result of an obligation would be a new rule of the votes.
+
+**A second model's check.** The argument is incomplete. The change could list the role's permissions, checked against the attested record, and `match` could then escalate it. That costs a new field of the content.

@@ -37,3 +37,5 @@ Only counting an abstention toward a minimum would meet the limit, and a lineage
 The limit is 80% of the links' rate divided by the mean push of a healthy cluster, 1,233 bytes, in which some validators get only a shard. With a lineage down, a push to a reader counts: 1,593 bytes, or 63 per second at most. Release 0.4 did not wait for the slow lineage.
 Now one of its two members must endorse, and both get every bundle. It gave the same 52 per second with all domains waived, so the waiting deletions are not the cause, as we had guessed.
 No promise forbids 65: the ingress could send each bundle to only one of the two. That is the known delay P17, and was not built.
+
+**A second model's check.** The arithmetic holds, and panels of 32 keep B4 and `delta`. But 106 against 100 is within the sampling noise, so that contradiction holds only for its seed. The share of commits in the first stage beside `f` liars fell from 63% to 54%.

@@ -18,3 +18,5 @@ An exclusive claim cannot be repeated, so its late grant is an error, and the ga
 ## Cost
 
 A late claim takes one more entry. A pass can still follow a withdrawal by up to 20 s.
+
+**A wrong check.** The JavaScript check of this fix failed from its first commit: it claimed an example whose approval an earlier step had used. It now uses operators' approvals of separate resources, and so no longer covers a commit's receipt.

@@ -7,3 +7,5 @@ Found when an edit of the deletion policy changed the simulator's random numbers
 **Change.** The load, the seed and the 4 s stay. The test polls the ingresses' own check, then sends one request to the full one, and requires its refusal. It passes on seed 0, and still fails on 6 of the 24 seeds.
 
 **What failed.** Two unhedged requests that fill one ingress did not help: it failed on 17 of 24 seeds at a slow ingress, whose pushes reach a quorum after all, and on 10 at a fast one. An ingress refuses 2.5 s after its base delay, which can itself be 2.5 s. So the design promises a refusal after 5 s, and the test's 4 s hold only on some schedules. The limit was left as it is.
+
+A second model found the new form slightly weaker, because the random load itself need no longer be refused, and acceptable: it fails without the evidence delay. The dependence on the seed remains open.

@@ -23,3 +23,5 @@ A second tester found two regressions and two gaps, all fixed since. JSON with 1
 **Cost.** On a shared machine, in one run each, a typical proposal's scan took 1.7 ms instead of 0.56 ms, at the client and at its validator. Of 20,458 source and documentation files of Go, Debian and npm, 144 were refused before. The fix removed one, and added three: two hold zstd in escapes, and one is a table that gzip had compressed 28-fold, which now exceeds the work limit.
 
 **Remains.** Data that was wrapped twice at different widths, and lines of fewer than 32 symbols that each have a prefix, are not joined.
+
+A third tester found that gzip as unescaped Latin-1 in JSON is not read either (`decisions/token-in-unescaped-latin-1-gzip-enters-log`).

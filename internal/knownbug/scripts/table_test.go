@@ -37,4 +37,5 @@ var knownScripts = []knownScript{
 	{"V5-204", "terraform/null-argument-logs-secret-name", slow},
 	{"V5-204", "terraform/ignored-path-logs-secret-in-arn", slow},
 	{"V5-264", "terraform/kept-cidr-changes-description-unrestricted", slow},
+	{"V5-85", "decisions/token-in-unescaped-latin-1-gzip-enters-log", slow},
 }
