@@ -30,6 +30,7 @@ The authors' own scripts and controls passed in each of these cases. So a fix th
 - The first fix of L24 loosened five tests, because its higher minimums cost judge calls and goodput. The check found that, and the old limits are back as expected failures (V5-172, V5-173).
 - The digests of the shipped policies seed the simulator's measured profiles. Each edit of a policy therefore moved some lineage's minimum between 2 and 3, and broke a test that assumed one of them.
 - A later edit of the deletion policy failed two more simulator tests. One showed a real fault (V5-230). The other had passed by chance (V5-274). Edit policies once, early, and run the whole simulator next.
+- The mutant "a snapshot keeps the queued rationales" then survived its simulator test on seeds 0 and 5 of 8. A test of the store, which has no schedule, now detects it.
 - A fix that escalates more lets the scripts of other bugs pass without reaching their trigger. `preflight` on a small disk does the same. Their tests in Go assert the specific cause.
 - A script that accepts any error can pass for the wrong reason. One did, while the command under test [failed before it began](../bugs/v5-24-drift-tests-that-cannot-fail.md).
 - Five tests failed and two mutants survived only when everything ran on the merged code. One mutant patched a guard that had moved, and the test of the other used a resource type that is no longer exempt.

@@ -220,7 +220,7 @@ var mutants = []mutant{
 	{
 		"a snapshot keeps the queued rationales",
 		[]patch{{"internal/store/storage/snapshot.go", "s.rationaleQueue.findFirstAddress(logEnd)", "logEnd"}},
-		simPackage, "TestQueuedRationalesSurviveEvictionAndAPowerLoss", "is stored: false",
+		"./internal/store/storage", "TestRationaleQueueSurvivesSnapshotsAndRestarts", "the queue has",
 	},
 	{
 		"the key of a rationale depends on its evidence",
