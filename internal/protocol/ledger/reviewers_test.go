@@ -230,6 +230,7 @@ func TestVersion3RefusesTeamsAndDropsTheTeamOfAResolution(t *testing.T) {
 	h.queueAction(1, extended)
 	requireEqual(t, "team of the operators' resolution", h.executeBlock(0).Entries[0].Entry.GetGovernance().GetAction().GetResolution().GetTeam(), "")
 	h.blockVersion = signing.ProtocolVersion
+	h.executeBlock(0) // A change in the first block of version 5 counts as one before the upgrade.
 	h.applyAction(h.draftChange(newTeam("pay")))
 	h.applyAction(h.draftReview(second, true, "pay", "pay-0"))
 }
