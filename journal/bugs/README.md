@@ -209,7 +209,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-158](v5-158-header-record-withdraws.md) | Closed | a header line in an approval withdrew another client's commit |
 | [V5-159](v5-159-hold-in-another-spelling.md) | Closed | a hold did not withdraw a commit of another spelling of its resource |
 | [V5-160](v5-160-explain-after-upgrade.md) | Closed | after the upgrade, `explain` omitted withdrawals by earlier refusals |
-| [V5-161](v5-161-read-only-role-refused.md) | Open | the revised access policy refused read-only roles |
+| [V5-161](v5-161-read-only-role-refused.md) | Closed | the revised access policy refused read-only roles |
 | [V5-162](v5-162-outage-after-shrink-fills-disk.md) | Closed | An outage of object stores after a shrink fills the disk for good |
 | [V5-163](v5-163-gradual-outage-escalates.md) | Closed | An outage with a gradual onset escalated valid proposals |
 | [V5-164](v5-164-three-brief-outages-escalate.md) | Open | Three outages of 1 s escalated a valid proposal |
@@ -234,7 +234,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-197](v5-197-unanswered-mcp-handshake.md) | Closed | One unanswered `initialize` blocked all writes to an MCP server |
 | [V5-198](v5-198-rationales-after-quorum-loss.md) | Closed | Rationales stay undispersed after a brief loss of the quorum |
 | [V5-199](v5-199-repaired-hole-needs-restart.md) | Closed | Intact blocks above a repaired hole are ignored until another restart |
-| [V5-200](v5-200-backup-with-extra-slash.md) | Open | A backup inside the deleted resource commits with a fourth slash |
+| [V5-200](v5-200-backup-with-extra-slash.md) | Closed | A backup inside the deleted resource commits with a fourth slash |
 | [V5-201](v5-201-late-pull-responses.md) | Closed | Late responses to pulls kept a slow link full |
 | [V5-202](v5-202-forced-replacement-hides-departure.md) | Closed | After a forced second replacement, `member handover` omitted an unfinished departure |
 | [V5-203](v5-203-upgrade-blocks-changes.md) | Open | After the upgrade, a change is refused if the last epoch of release 0.4 removed a validator |

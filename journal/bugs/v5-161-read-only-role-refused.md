@@ -22,14 +22,16 @@ A predefined role that ends in `Viewer` or `Reader` escalates unless it is of `s
 
 ## Cost
 
-These roles need an approval by operators. A custom role with an unlisted read is still refused until they extend `data_actions` or `escalated_roles`.
+These roles need an approval by operators.
 
 ## Rejected designs and wrong guesses
 
 Listing `compute.*.get` would let the roles commit, but `compute.instances.get` returns the metadata in which secrets are often kept.
 
-## What remains
+## Custom roles
 
-The custom role is open (`TestCustomRoleWithAnUnlistedReadIsNotRefused`, an expected failure). An obligation is met or refuses, and `match` sees no evidence. So a policy can only escalate every custom role, also those with plain reads, or refuse this one. A third result of an obligation would be a new rule of the votes.
+An obligation is met or refuses, and `match` sees no evidence. We first concluded that a policy can only escalate every custom role or refuse this one. A second model refuted that: the change can state the permissions.
 
-**A second model's check.** The argument is incomplete. The change could list the role's permissions, checked against the attested record, and `match` could then escalate it. That costs a new field of the content.
+A grant of a role now has the optional member `permissions`. It commits if they are data actions and equal the attested ones, is refused if one changes permissions, and otherwise escalates (`TestRoleWithAnUnlistedReadEscalatesIfTheChangeStatesIt`).
+Without the member the role is still refused, as the manual has always said. Escalating every custom role that lacks it would stop those that commit today, and would let operators approve those that change permissions.
+The access policy grows by 76 bytes; a variable for the resource paid for the rest.

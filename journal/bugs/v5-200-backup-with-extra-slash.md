@@ -6,17 +6,14 @@
 
 **Cause.** The first form of revision 5 refused both names. Admitting `file:///` again permitted any number of slashes after a colon, and the test of the prefix compares them literally.
 
-**Fix.** If both names are URLs of `file`, `hdfs`, `http` or `https`, neither may have a wrong number of slashes, `%`, `\`, `?`, `#`, `@`, a default port or a dot before a slash, and `file` has no host. `s3:` and `gs:` take exactly two slashes, and a name may begin with `//` only before a host with a dot.
+**Fix.** The policy accepts only listed pairs of names: one is neither a URL nor an absolute path, they are in different kinds of store, or both have the same form, in which a name has one spelling. It also compares `s3://BUCKET` with the bucket's ARN, and takes `\`, `?`, `#` and `@` after the resource as separators.
 
 **A wrong first fix.** It demanded one spelling of each name by itself. A model that tested it found that this refused Google's `//bigquery.googleapis.com/...`, `hdfs:///backups` and `host:/srv/backups`, and still passed `%20`, `:443` and `user@` in an `https` URL. A spelling matters only beside a name that it could equal.
 A second version compared the two schemes, and made a receipt 284 bytes larger than its limit.
+A third listed the forbidden spellings of four schemes. Two testers passed it with `S3:///`, `//data.v1/`, `dbfs:///`, `s3a:///` and the default port of HDFS.
 
-**Test.** `TestOtherSpellingOfAURLHidesNoBackupInsideTheDeletedResource`.
+**Test.** `TestOtherSpellingOfAURLHidesNoBackupInsideTheDeletedResource`. The script is `decisions/other-spelling-hides-backup-inside-resource`.
 
-**Cost.** Two such URLs need plain spellings, also if their hosts differ. No comparison of text finds a symbolic link, one store under two schemes or host names, or the spellings of an unlisted scheme.
+**Cost.** Two names in one kind of store need the same form, also if their hosts differ. The policy, and so a receipt that holds it, grows by 1,015 bytes. No comparison of text finds a link, a mount, a second host name or an unlisted second scheme of one store.
 
 **Rejected design.** Comparing the names without their slashes needs a function that the predicates' environment lacks, and adding one changes which votes are valid.
-
-**What stays open.** A model that tested the last version still committed a backup inside its resource with `S3:///`, `//data.v1/`, `dbfs:///` and the port 8020 of `hdfs`.
-
-**State.** Two testers showed that the last edit of the policy passes `S3:///`, `//data.v1/`, `dbfs:///` and `s3a:///` again, as release 0.4 does, and never covered the default port of HDFS. One suggests applying the rule on slashes whenever both names have one scheme. The script is `decisions/other-spelling-hides-backup-inside-resource`.

@@ -1,13 +1,11 @@
 package domains_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"unicode"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 )
 
@@ -49,13 +47,17 @@ func TestEmptySegmentHidesNoBackupInsideTheDeletedResource(t *testing.T) {
 
 func TestOtherSpellingOfAURLHidesNoBackupInsideTheDeletedResource(t *testing.T) {
 	for plain, spellings := range map[string][]string{
-		"file:///data/orders": {"file:////data/orders", "file:/data/orders", "FILE:/data/orders", "file://localhost/data/orders", "file:///data/%6frders", "file:///data/orders#"},
-		"s3://data/orders":    {"s3:///data/orders", "s3:/data/orders"},
-		"hdfs://node/orders":  {"hdfs://etl@node/orders"},
-		"hdfs:///data/orders": {"hdfs:/data/orders", "hdfs:////data/orders"},
+		"file:///data/orders":     {"file:////data/orders", "file:/data/orders", "FILE:/data/orders", "file://localhost/data/orders", "file:///data/%6frders", "file:///data/orders#"},
+		"s3://data/orders":        {"s3:///data/orders", "s3:/data/orders", "S3:///data/orders", "s3a://data/orders", "s3a:///data/orders", "s3:data/orders", "arn:aws:s3:::data/orders"},
+		"dbfs:/mnt/events":        {"dbfs:///mnt/events", "dbfs://mnt/events", "/dbfs/mnt/events"},
+		"/data.v1/orders":         {"//data.v1/orders", "file:///data.v1/orders", "hdfs:///data.v1/orders", " //data.v1/orders"},
+		"other://node/orders":     {"other://node:99/orders", "other:/node/orders", "other://ann@node/orders", "other://node./orders", "other://node/%6frders", "OTHER:///node/orders"},
+		"hdfs://node:8020/orders": {"hdfs://node:08020/orders", "hdfs://node.:8020/orders", "webhdfs://node:9870/orders"},
+		"hdfs://node/orders":      {"hdfs://etl@node/orders", "hdfs://node:8020/orders", "hdfs:///orders"},
+		"hdfs:///data/orders":     {"hdfs:/data/orders", "hdfs:////data/orders"},
 		"https://host/data/orders": {
 			"https://host/data/%6frders", "https://host:443/data/orders", "https://user@host/data/orders", "https://host./data/orders", "https://host:/data/orders",
-			"https://host/data/orders?snapshot=1", "https:/host/data/orders", "https:///host/data/orders",
+			"https://host/data/orders?snapshot=1", "https:/host/data/orders", "https:///host/data/orders", "http://host/data/orders",
 		},
 		"/data/orders": {"//data/orders", "///data/orders"},
 	} {
@@ -73,16 +75,35 @@ func TestOtherSpellingOfAURLHidesNoBackupInsideTheDeletedResource(t *testing.T) 
 		proposeDeletion("bucket/orders", name).assertUnmet(t, supported)
 	}
 	proposeDeletion("https://host:8443/orders", "https://vault:8443/orders").assertUnmet(t, supported)
+	for _, suffix := range []string{`\copy`, "@snapshot", "?version=1", "#copy"} {
+		proposeDeletion("tank/orders", "tank/orders"+suffix).assertUnmet(t, "backup_verified")
+	}
+	for resource, location := range map[string]string{
+		"postgres://host:5432/orders": "file:///vault/orders", "postgres://host/orders": "/vault/orders", "hdfs://node/orders": "file:///vault/orders",
+		"/data/50%": "/vault/50%", "s3a://data/orders": "s3a://vault/orders", "gs://data/orders": "s3://vault/orders", "host:/data": "vault:/data",
+		"abfss://data@a.dfs.core.windows.net/orders": "abfss://vault@b.dfs.core.windows.net/orders", "//host/data": "//vault/data", "s3://data": "s3://vault",
+	} {
+		proposeDeletion(resource, location).assertUnmet(t, supported)
+	}
+	proposeDeletion("https://host/"+strings.Repeat("a", 900), "https://host/"+strings.Repeat("b", 1000)).assertUnmet(t, supported)
 	proposeDeletion("file-server/orders", "file-vault/orders").assertUnmet(t, supported)
 	proposeDeletion("bucket/"+strings.Repeat("a", 900), "https://host/"+strings.Repeat("b", 1000)).assertUnmet(t, supported)
 }
 
-func TestCustomRoleWithAnUnlistedReadIsNotRefused(t *testing.T) {
-	var violation error
-	if proposeRole("projects/shop/roles/networkReader", "compute.networks.list").listUnmet() == "role_permissions" {
-		violation = errors.New("the role misses role_permissions, so operators cannot approve it")
+func TestRoleWithAnUnlistedReadEscalatesIfTheChangeStatesIt(t *testing.T) {
+	const listed, unlisted, forbidden = "storage.objects.get", "compute.networks.list", "storage.buckets.setIamPolicy"
+	for _, test := range []struct{ stated, attested, expected string }{
+		{unlisted, unlisted, noDomain},
+		{listed, listed, supported},
+		{listed, unlisted, "role_permissions"},
+		{listed, "storage.objects.list", "role_permissions"},
+		{forbidden, forbidden, "least_privilege role_permissions"},
+	} {
+		p := proposeRole("projects/shop/roles/networkReader", test.attested)
+		p.content = strings.Replace(p.content, `"reason"`, fmt.Sprintf(`"permissions":[%q],"reason"`, test.stated), 1)
+		p.assertUnmet(t, test.expected)
 	}
-	knownbug.ExpectFailure(t, "V5-161", violation, "misses role_permissions")
+	proposal{action: "access.grant", content: strings.Replace(grantContent, `"reason"`, `"permissions":[],"reason"`, 1)}.assertUnmet(t, noDomain)
 }
 
 func TestReadThatCanReturnACredentialNeedsOperators(t *testing.T) {
