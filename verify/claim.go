@@ -44,7 +44,7 @@ var denials = map[pb.ClaimDenial]struct {
 	pb.ClaimDenial_CLAIM_DENIAL_CONFLICT:           {ErrConflict, "has evidence that was attested before a conflicting change was applied"},
 	pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_UNAPPLIED: {ErrConflict, "must wait for the result of a conflicting change that is claimed and may still be applied"},
 	pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_IN_CLAIM:  {ErrConflict, "has evidence that another change of the same claim outdates"},
-	pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD:   {ErrConflict, "has evidence that is older than the ledger's record of applied changes"},
+	pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD:   {ErrConflict, "has evidence that is older than the ledger's record of applied changes, or than that of a proposal beyond its attempt limit"},
 
 	pb.ClaimDenial_CLAIM_DENIAL_KEY_OPEN:           {ErrClaimed, "has an exclusive claim ID that is granted and has no result"},
 	pb.ClaimDenial_CLAIM_DENIAL_KEY_CLOSED:         {ErrClaimed, "has an exclusive claim ID that already has a result"},

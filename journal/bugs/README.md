@@ -96,7 +96,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-46](v5-46-older-refusal-withdraws-approval.md) | Closed | a refusal on older evidence withdrew an approval |
 | [V5-47](v5-47-reserved-resource-name.md) | Closed | a change of the resource `#any resource` blocked unrelated claims |
 | [V5-48](v5-48-second-failure.md) | Closed | a second failure was not recorded |
-| [V5-49](v5-49-retry-after-retention.md) | Open | a retry committed again once retention had deleted its decision |
+| [V5-49](v5-49-retry-after-retention.md) | Closed | a retry committed again once retention had deleted its decision |
 | [V5-50](v5-50-http2-reset-repeats-call.md) | Closed | After an HTTP/2 reset, one claimed call reached the upstream system three times |
 | [V5-51](v5-51-mcp-403-repeats-call.md) | Closed | After a 403 that followed the execution, one MCP call ran seven times |
 | [V5-52](v5-52-volume-update-destroys-data.md) | Closed | An unguarded update of a volume destroyed data under a legal hold |
@@ -178,7 +178,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-128](v5-128-handover-beside-lost-evidence.md) | Closed | `member handover` reported a complete history beside lost evidence |
 | [V5-129](v5-129-team-overrides-denial.md) | Open | a team approved a change that operators had denied, and a path outside its scope |
 | [V5-130](v5-130-old-votes-and-split-lineages.md) | Closed | old votes, a candidate without a veto, and split lineages |
-| [V5-131](v5-131-further-wrong-passes.md) | Open | eight further wrong passes |
+| [V5-131](v5-131-further-wrong-passes.md) | Closed | eight further wrong passes |
 | [V5-132](v5-132-firewall-form-and-volume-holds.md) | Closed | a second /24 could be approved in another form, and a hold on a volume withdrew nothing |
 | [V5-133](v5-133-wildcard-and-configured-header.md) | Closed | The approval of one path forwarded another, and a configured header caused a resend |
 | [V5-134](v5-134-canceled-mcp-call.md) | Open | A canceled MCP call was forwarded |

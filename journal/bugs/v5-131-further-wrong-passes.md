@@ -51,9 +51,14 @@ A model that checked a record of clients' requests found two more forms. Three p
 The condition of a dissent is gone, and the search also covers the pending proposals (`TestPendingProposalsHideNoObjection`). The searches by change and by resource are now one, with one limit. The cache of the first is deleted, because with a limit it could have changed a result.
 So in a log with more than 16 MiB of live resource names, every proposal beyond the limit with attested evidence takes votes. None can commit, and the throttle counts them.
 
-## What stays open
+## Later authorizations
 
-A model that tested these fixes found that a hold beyond the limit still takes no votes while its resource has no authorization and no pending proposal. A later commit on older evidence then passes (`TestUsedUpAttemptsHideNoObjectionFromALaterAuthorization`, an expected failure).
-The fix would be votes on every proposal with attested evidence, which two tests of the limit forbid. It was not tried again.
+A model that tested these fixes found that a hold beyond the limit still took no votes while its resource had no authorization and no pending proposal. A later commit on older evidence then passed.
+
+The ledger now records the attested items of such a proposal like objections, under keys of their own, and denies an authorization with older evidence as `EVIDENCE_TOO_OLD` (`TestUsedUpAttemptsHideNoObjectionFromALaterAuthorization`, `TestUnjudgedHoldOutdatesOnlyOlderEvidenceOfItsResource`). The script is `decisions/attempt-limit-hides-hold-from-later-authorization`.
+No live authorization is affected, because beside one the proposal takes votes.
+
+The cost is that favorable items count too. A proposer whose change is at its limit can make others collect new evidence for that resource, and operators must approve the escalation with the newest evidence.
+Votes on every proposal with attested evidence were rejected: under the shipped policies that is every proposal, so a client could ask the judges without a limit, and submit the endorsed bundle after the cooldown. Checking only the obligations would miss a hold in an attested note.
 
 **The chaos checker.** The fix had loosened its rule on draws beyond the limit. A second model built three histories that the ledger excludes and the checker accepted. Two fail again (`TestDrawThatCanWithdrawNothingIsAViolation`). It still accepts two pending proposals that are both beyond the limit and justify each other's votes.

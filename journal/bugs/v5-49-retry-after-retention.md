@@ -15,19 +15,22 @@ The search for an earlier decision skips what retention has deleted, and its emp
 An empty search now ends with a comparison. If it began at or before the time of the oldest retained entry, the ingress answers `invalid_argument` with the cause, and a checker does not confirm the attempt.
 The comparison comes last, because the decision may be among the retained entries although the search begins before them. A bound within half an idempotency window always passes, so a future-dated oldest entry cannot refuse new proposals.
 
-## What stays
+On a log that had been idle, the oldest retained entry is much later than the last deleted one, so valid evidence from in between was refused. A search that begins within the retention period now always passes.
 
-A proposal with neither a timed key nor an attestation has the bound 0, and is decided again after its entry is deleted. Its new submission and its retry are the same bytes, and a log with and without the deleted entry is in the same state. Two designs remain:
+## Proposals without a time
 
-- Refuse all of them from the first deletion on. That is one condition less in `checkRetention`. It stops each client that sends unattested evidence under a default key on the day of the first deletion, for good, which was judged worse than a second judgment after the retention period.
-- Keep a digest of each such proposal forever, in replicated state. That grows without a bound, and keeps a trace of what retention must delete.
+A proposal with neither a timed key nor an attestation has the bound 0. Its new submission and its retry are the same bytes, and a log with and without the deleted entry is in the same state.
+From the first deletion on, it is refused unless its change has no domain or needs an attestation. Those two cannot commit, so a second decision authorizes nothing without a new approval.
 
-Neither was built. The last check of the test below is expected to fail.
+Rejected designs:
+
+- Refusing all of them stops every unmapped change of a plan and every gateway call without evidence from reaching the operators, for good. A client that answered that with a new key would get the same second decision.
+- Keeping a digest of each forever grows without a bound, and keeps a trace of what retention must delete.
 
 ## Test
 
-`TestRetryWhoseDecisionRetentionHasDeletedIsRefused`, for the ingress and a checker, with a retained bound as the twin. The script is `retention/retry-after-retention-commits-twice`.
+`TestRetryWhoseDecisionRetentionHasDeletedIsRefused`, for the ingress and a checker, with a retained bound as the twin. `TestUndatedProposalThatCanCommitIsRefusedAfterADeletion` and `TestOldEvidenceIsAdmittedAfterAnIdlePeriod`. The script is `retention/retry-after-retention-commits-twice`.
 
 ## Cost
 
-A new proposal whose key and attestations are all older than the oldest retained entry is refused. Each search for an old bound reads that entry once.
+A new proposal whose key and attestations are all older than both the retention period and the oldest retained entry is refused. Under a policy without attestors, a proposal needs a timed key or an attestation from the first deletion on. Each search for an old bound reads that entry once.

@@ -29,7 +29,6 @@ var knownScripts = []knownScript{
 	{"V5-116", "scale/restarted-validator-waits-for-dead-peers", racy},
 	{"V5-116", "scale/silent-peers-delay-snapshot-after-heal", racy},
 	{"V5-129", "calibration/team-overrides-denial-of-release-4", slow},
-	{"V5-131", "decisions/attempt-limit-hides-hold-from-later-authorization", quick},
 	{"V5-109", "decisions/rate-limit-on-cases-fires-no-alert", slow},
 	{"V5-80", "terraform/targeted-plan-trusts-unread-owner", slow},
 	{"L17", "terraform/removed-source-is-traceable-and-logged", slow},

@@ -169,9 +169,13 @@ func TestRetryFindsADecisionThatIsDatedBeforeItsAttestations(t *testing.T) {
 }
 
 // isConfirmedUndecided returns a checker's answer for an attempt with the given idempotency key and undecided_at_ms.
-func (s *simulation) isConfirmedUndecided(key string, undecidedAtMs, attestedAtMs int64) (isConfirmed bool) {
+func (s *simulation) isConfirmedUndecided(key string, undecidedAtMs, attestedAtMs int64) bool {
+	return s.isProposalConfirmedUndecided(&pb.Proposal{IdempotencyKey: key}, undecidedAtMs, attestedAtMs)
+}
+
+func (s *simulation) isProposalConfirmedUndecided(proposal *pb.Proposal, undecidedAtMs, attestedAtMs int64) (isConfirmed bool) {
 	checker, result := s.nodes[0].process, errors.New("the check has no result")
-	signed := &pb.SignedProposal{Proposal: &pb.Proposal{IdempotencyKey: key}, ExpiresAtMs: checker.GetWallClockMs() + 1000}
+	signed := &pb.SignedProposal{Proposal: proposal, ExpiresAtMs: checker.GetWallClockMs() + 1000}
 	attempt := &pb.Attempt{SignedProposal: signed, UndecidedAtMs: undecidedAtMs}
 	checker.replica.GetIngress().ConfirmUndecided(attempt, signing.HashProposal(signed.GetProposal()), attestedAtMs, func(isUndecided bool) { isConfirmed, result = isUndecided, nil })
 	s.runUntil(settlingTimeout, pollInterval, func() error { return result })
@@ -375,11 +379,53 @@ func TestRetryWhoseDecisionRetentionHasDeletedIsRefused(t *testing.T) {
 		if s.isConfirmedUndecided("a", oldMs, oldMs) || !s.isConfirmedUndecided("a", retainedMs, retainedMs) {
 			s.failf("a checker must confirm the bound %d, and not %d", retainedMs, oldMs)
 		}
-		var violation error
-		if s.isConfirmedUndecided("a", 0, 0) {
-			violation = errors.New("a checker confirms a proposal without a time")
+	})
+}
+
+// isChangeConfirmedUndecided asks a checker about a proposal of change that has neither a timed key nor an attestation.
+func (s *simulation) isChangeConfirmedUndecided(change *pb.Change) bool {
+	proposal := proto.CloneOf(s.requests[0].proposal)
+	proposal.IdempotencyKey, proposal.Change = "undated", change
+	return s.isProposalConfirmedUndecided(proposal, 0, 0)
+}
+
+func TestUndatedProposalThatCanCommitIsRefusedAfterADeletion(t *testing.T) {
+	for _, acceptsAnyApproval := range []bool{true, false} {
+		t.Run(fmt.Sprint("acceptsAnyApproval=", acceptsAnyApproval), func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				s.startCluster(committee{validatorCount: 4, retention: offlineRetention, acceptsAnyApproval: acceptsAnyApproval})
+				change := s.requireCommit().proposal.GetChange()
+				if !s.isChangeConfirmedUndecided(change) {
+					s.failf("a checker refuses a proposal without a time before the first deletion")
+				}
+				stopLoad := s.startSteadyLoad(archiveLoadInterval)
+				s.runFor(3 * offlineRetention)
+				stopLoad()
+				s.runUntilAnswered()
+				if isConfirmed := s.isChangeConfirmedUndecided(change); isConfirmed == acceptsAnyApproval {
+					s.failf("the checker's answer for a proposal without a time is %t", isConfirmed)
+				}
+				if !s.isChangeConfirmedUndecided(&pb.Change{Action: "unknown.action", Resource: "a", Content: "{}"}) {
+					s.failf("a checker refuses a change without a domain, which can only escalate")
+				}
+			})
+		})
+	}
+}
+
+func TestOldEvidenceIsAdmittedAfterAnIdlePeriod(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: offlineRetention})
+		deleted := s.requireCommit()
+		s.runFor(6 * offlineRetention)
+		idleMs := startTimeMs + s.now.Milliseconds()
+		stopLoad := s.startSteadyLoad(archiveLoadInterval)
+		s.runFor(offlineRetention / 2)
+		stopLoad()
+		s.runUntilAnswered()
+		if s.isConfirmedUndecided("a", deleted.createdAtMs, deleted.createdAtMs) || !s.isConfirmedUndecided("a", idleMs, idleMs) {
+			s.failf("a checker must confirm the bound %d, and not %d", idleMs, deleted.createdAtMs)
 		}
-		knownbug.ExpectFailure(t, "V5-49", violation, "without a time")
 	})
 }
 

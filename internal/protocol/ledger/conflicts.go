@@ -106,6 +106,8 @@ func (l *Ledger) trackDecision(p *proposal) {
 		l.addFootprint(footprint{entryIndex: entry.GetIndex(), changeKey: conflictKey(p.changeID[:])}, entry, p.configuration.Parameters, p.writesParts)
 	case entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_REFUSED:
 		l.trackRefusal(p, appended.Encoded)
+	case p.bypassReason == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT && !p.isCanary && l.getRules().RefusesBeyondAttemptLimit:
+		l.trackUnjudgedEvidence(p, entry.GetIndex())
 	}
 }
 
@@ -191,7 +193,7 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 		if refusal, isWithdrawn := f.findWithdrawal(l.findObjection, l.getRules()); isWithdrawn {
 			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_REFUSED, DeniedIndex: f.entryIndex, WithdrawalIndex: new(refusal.entryIndex)}
 		}
-		if l.getRules().KeepsLatestDates && l.mayPrecedeInheritedObjection(f) {
+		if l.getRules().KeepsLatestDates && l.mayPrecedeInheritedObjection(f) || l.getRules().RefusesBeyondAttemptLimit && l.precedesUnjudgedEvidence(f) {
 			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD, DeniedIndex: f.entryIndex}
 		}
 		// A full history forgets objections before the end of its retention.

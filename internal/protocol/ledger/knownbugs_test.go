@@ -60,17 +60,3 @@ func TestStoredBudgetBelowOneMemberCommitsWithoutOneValidator(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "V5-168", violation, "waits for the last validator")
 }
-
-func TestUsedUpAttemptsHideNoObjectionFromALaterAuthorization(t *testing.T) {
-	h := newWindowHarness(t, signing.ProtocolVersion, 1)
-	h.useUpAttempts("orders")
-	escalation := h.decideWithEvidence(escalated, newEndorsement(""), "orders", h.attestItem("orders"))
-	h.queueVote(h.online, h.admitWithEvidence("orders", h.attestItem("orders")), newItemRejection(1))
-	h.executeBlock(0)
-	h.queueClaims(2, h.signClaim(pb.ClaimKind_CLAIM_KIND_ACQUIRE, proposerName, h.approveEscalation(escalation)))
-	var violation error
-	if h.executeBlock(0).Entries[0].Entry.GetClaim().GetDenial() == accepted {
-		violation = errors.New("evidence from before the objection passes the gate")
-	}
-	knownbug.ExpectFailure(t, "V5-131", violation, "passes the gate")
-}

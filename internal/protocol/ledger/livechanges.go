@@ -52,8 +52,14 @@ type withdrawalSearch struct {
 func (l *Ledger) mayWithdraw(p *proposal, summary []byte) bool {
 	resource := p.signed.GetProposal().GetChange().GetResource()
 	alias := bundle.ListSpellings(resource).Alias
-	search := withdrawalSearch{ledger: l, timesMs: map[conflictKey]int64{}, segment: alias[strings.LastIndexAny(alias, "/:")+1:], remainingBytes: maxSearchBytes}
-	resourceKeys, _ := listResourceKeys(resource, l.getRules())
+	search := withdrawalSearch{ledger: l, timesMs: l.listPossibleObjections(p, summary), segment: alias[strings.LastIndexAny(alias, "/:")+1:], remainingBytes: maxSearchBytes}
+	return len(search.timesMs) > 0 && (search.searchProposals() || search.searchFootprints())
+}
+
+// listPossibleObjections returns the keys and times that a refusal of p would record if it cited every item of summary.
+func (l *Ledger) listPossibleObjections(p *proposal, summary []byte) map[conflictKey]int64 {
+	timesMs := map[conflictKey]int64{}
+	resourceKeys, _ := listResourceKeys(p.signed.GetProposal().GetChange().GetResource(), l.getRules())
 	for item := range listItemSummaries(summary, maxKeyValue) {
 		if !item.isBound {
 			continue
@@ -64,11 +70,11 @@ func (l *Ledger) mayWithdraw(p *proposal, summary []byte) bool {
 		}
 		for _, subject := range subjects {
 			for _, key := range []conflictKey{getRefusalKey(subject, anySource), getRefusalKey(subject, item.sourceChecksum)} {
-				search.timesMs[key] = max(search.timesMs[key], item.issuedAtMs)
+				timesMs[key] = max(timesMs[key], item.issuedAtMs)
 			}
 		}
 	}
-	return len(search.timesMs) > 0 && (search.searchProposals() || search.searchFootprints())
+	return timesMs
 }
 
 // spendBytes reports whether the search has reached its limit.

@@ -153,3 +153,28 @@ func TestSearchThatReachesItsLimitTakesVotes(t *testing.T) {
 		requireEqual(t, "result of the search", search.searchFootprints(), expected)
 	}
 }
+
+func TestUsedUpAttemptsHideNoObjectionFromALaterAuthorization(t *testing.T) {
+	testBothVersions(t, evidenceTooOld, func(h *harness, expected pb.ClaimDenial) {
+		h.useUpAttempts("orders")
+		h.decideWithEvidence(escalated, newEndorsement(""), "orders", h.attestItem("orders"))
+		older := uint64(len(h.entries) - 1)
+		h.decideWithEvidence(escalated, newItemRejection(1), "orders", h.attestItem("orders"))
+		newer := uint64(len(h.entries) - 1)
+		h.requireClaim(expected, proposerName, h.approveEscalation(older))
+		h.requireClaim(accepted, proposerName, h.approveEscalation(newer))
+	})
+}
+
+func TestUnjudgedHoldOutdatesOnlyOlderEvidenceOfItsResource(t *testing.T) {
+	const held, otherSpelling, other = "arn:aws:rds:eu-west-1:1:db:orders", "arn:aws:rds:eu-west-1:1:db/orders", "users"
+	h := startHarness(t, genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
+		source.GetConfiguration().GetPolicies()[1].Obligations[0] = &pb.Obligation{Name: "no_hold", ItemKind: "approval", Attestors: []string{"approval-service"}, Predicate: "value.ok"}
+	}))
+	older, unrelated := h.attestItem(otherSpelling), h.attestItem(other)
+	h.useUpAttempts(held)
+	h.requireVotes(held, false)
+	h.requireClaim(evidenceTooOld, proposerName, h.commitWithEvidence(otherSpelling, older))
+	h.requireClaim(accepted, proposerName, h.commitWithEvidence(other, unrelated))
+	h.requireClaim(accepted, proposerName, h.commitWithEvidence(otherSpelling, h.attestItem(otherSpelling)))
+}

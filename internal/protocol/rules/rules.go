@@ -117,6 +117,7 @@ type Rules struct {
 	// PinsApprovals takes the domain and the attestors of an approval from the configuration of its entry, not from that at the end of its block.
 	PinsApprovals bool
 	// RefusesBeyondAttemptLimit takes votes on a proposal beyond the attempt limit while its refusal could withdraw an authorization.
+	// The evidence of one without votes outdates older evidence instead.
 	RefusesBeyondAttemptLimit bool
 
 	// MarksRepeatedCanaries logs a canary that the drift test does not count as ESCALATION_REASON_ATTEMPT_LIMIT.

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/search"
@@ -28,6 +30,8 @@ type retrySearch struct {
 	// undatedEndIndex is the index below which the search ignores the query's first time.
 	undatedEndIndex uint64
 	boundMs         int64
+	// mayCommitUndated is set if the proposal has no time, and its policy can commit it without an attestation.
+	mayCommitUndated bool
 	// isLocal is set once the object stores have failed. The disk may still have the entries.
 	isLocal, isCanceled bool
 	// decidedIndex is set if the log has the decision.
@@ -77,7 +81,21 @@ func (in *Ingress) planRetrySearch(attempt *pb.Attempt, proposalID signing.Diges
 	}
 	return retrySearch{
 		client: getClient(attempt), proposalID: proposalID, query: query, endIndex: index, undatedEndIndex: undatedEndIndex, boundMs: attempt.GetUndecidedAtMs(),
+		mayCommitUndated: attempt.GetUndecidedAtMs() == 0 && in.mayCommitUnattested(attempt),
 	}, nil
+}
+
+// mayCommitUnattested also reports true if the attempt's configuration is not the one in force.
+func (in *Ingress) mayCommitUnattested(attempt *pb.Attempt) bool {
+	log := in.config.Finalized.GetGovernance().Log
+	change, err := genesis.ValidateProposal(attempt.GetSignedProposal().GetProposal())
+	if err != nil || log.Sequence != attempt.GetConfigurationSequence() {
+		return true
+	}
+	domain := log.MatchDomain(change)
+	return domain != nil && !slices.ContainsFunc(domain.Policy.Source.GetObligations(), func(obligation *pb.Obligation) bool {
+		return len(obligation.GetAttestors()) > 0 && domain.Policy.IsApplicable(obligation, change)
+	})
 }
 
 // runRetrySearch runs done, on the loop, once s is complete or has failed. It does not if s is canceled.
@@ -101,7 +119,7 @@ func (in *Ingress) runRetrySearch(s *retrySearch, done func(error)) {
 	archive.Read(in.config.Archive, func(reader *archive.Reader) (archive.SearchResult, error) {
 		result, err := in.advanceSearch(reader, remaining)
 		if err == nil && len(result.Indexes) == 0 && result.NextIndex >= remaining.endIndex {
-			err = in.checkRetention(reader, remaining.boundMs)
+			err = in.checkRetention(reader, remaining)
 		}
 		return result, err
 	}, func(result archive.SearchResult, err error) {
@@ -151,10 +169,11 @@ func (in *Ingress) advanceSearch(reader *archive.Reader, s retrySearch) (archive
 }
 
 // checkRetention blocks. It follows a search without a result, and fails if that began among the entries that retention has deleted.
-// A bound of 0 passes, because every proposal without a time would otherwise be refused from the first deletion on.
-func (in *Ingress) checkRetention(reader *archive.Reader, boundMs int64) error {
-	halfWindowMs, firstIndex := in.config.Log.GetIdempotencyWindowMs()/2, reader.GetFirstRetainedIndex()
-	if firstIndex == 0 || boundMs == 0 || boundMs >= in.config.Finalized.GetTimeMs()-halfWindowMs {
+// A proposal without a time passes only if it cannot commit. Refusing all of those would end the escalation of changes without evidence.
+func (in *Ingress) checkRetention(reader *archive.Reader, s retrySearch) error {
+	boundMs, halfWindowMs, firstIndex := s.boundMs, in.config.Log.GetIdempotencyWindowMs()/2, reader.GetFirstRetainedIndex()
+	if firstIndex == 0 || boundMs == 0 && !s.mayCommitUndated ||
+		boundMs >= min(in.config.Finalized.GetTimeMs()-halfWindowMs, reader.GetExpiryTimeMs()+halfWindowMs) {
 		return nil
 	}
 	if firstIndex < in.config.Store.GetLogSize() {

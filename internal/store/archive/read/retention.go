@@ -134,7 +134,10 @@ func (r *Reader) skipDeletedConfiguration(startIndex, firstIndex uint64) (index 
 	return startIndex + uint64(skippedCount), err
 }
 
-func (r *Reader) isExpired(entry []byte) bool {
+func (r *Reader) isExpired(entry []byte) bool { return format.FindTimeMs(entry) < r.GetExpiryTimeMs() }
+
+// GetExpiryTimeMs returns a ledger time that is after that of each entry below GetFirstRetainedIndex.
+func (r *Reader) GetExpiryTimeMs() int64 {
 	latest := cmp.Or(r.Env.LaterAnchor.Catalog.Load(), &r.Catalog)
-	return format.FindTimeMs(entry) < latest.GetLast().GetSealedAtMs()-r.Env.Log.GetArchiveParameters().GetRetentionMs()
+	return max(latest.GetLast().GetSealedAtMs(), r.Catalog.GetLast().GetSealedAtMs()) - r.Env.Log.GetArchiveParameters().GetRetentionMs()
 }
