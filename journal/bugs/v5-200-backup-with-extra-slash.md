@@ -16,4 +16,6 @@ A third listed the forbidden spellings of four schemes. Two testers passed it wi
 
 **Cost.** Two names in one kind of store need the same form, also if their hosts differ. The policy, and so a receipt that holds it, grows by 1,015 bytes. No comparison of text finds a link, a mount, a second host name or an unlisted second scheme of one store.
 
+**A test that the new policy exposed.** It gave the simulator another run, and `TestIngressBypassesPanelsOfValidatorsThatNeverEndorse` failed with 142 ms against a limit of 128 ms. It compared the maxima of two samples of 20, and with another seed commits take 142 ms after the faults have ended too. It now bounds the blocks of every commit, and the 90th percentile of the time.
+
 **Rejected design.** Comparing the names without their slashes needs a function that the predicates' environment lacks, and adding one changes which votes are valid.
