@@ -178,18 +178,31 @@ func (m *resourceMapper) changesMetadata() bool {
 	if m.before == nil || m.after == nil {
 		return false
 	}
-	omitDescription := func(block attributes) attributes {
-		block = maps.Clone(block)
-		delete(block, "description")
-		return block
+	oldDescriptions, newDescriptions := m.indexRuleDescriptions(m.before), m.indexRuleDescriptions(m.after)
+	for rule, descriptions := range newDescriptions {
+		if previous, isKept := oldDescriptions[rule]; isKept && !maps.Equal(descriptions, previous) {
+			return true
+		}
 	}
-	removed, added := listChangedBlocks(m.before, m.after), listChangedBlocks(m.after, m.before)
-	return slices.ContainsFunc(metadataAttributes, func(name string) bool { return !matchesValue(m.after[name], m.before[name], acceptAny) }) ||
-		slices.ContainsFunc(removed, func(old attributes) bool {
-			return slices.ContainsFunc(added, func(block attributes) bool {
-				return matchesValue(omitDescription(block), omitDescription(old), acceptAny)
-			})
-		})
+	return slices.ContainsFunc(metadataAttributes, func(name string) bool { return !matchesValue(m.after[name], m.before[name], acceptAny) })
+}
+
+// indexRuleDescriptions returns the set of descriptions of each inline rule in values. The keys have no groupID.
+// A block has one rule for each peer, so a rule can stay while its block changes.
+func (m *resourceMapper) indexRuleDescriptions(values attributes) map[firewallRule]map[string]bool {
+	descriptions := map[firewallRule]map[string]bool{}
+	for _, direction := range directions {
+		for _, block := range listChangedBlocks(attributes{direction: values[direction]}, nil) {
+			description, _ := formatScalar(block["description"])
+			for _, rule := range expandRule(m, firewallRule{direction: direction}, block, "protocol") {
+				if descriptions[rule] == nil {
+					descriptions[rule] = map[string]bool{}
+				}
+				descriptions[rule][description] = true
+			}
+		}
+	}
+	return descriptions
 }
 
 // listChangedBlocks returns the inline rules of values that otherSide lacks.

@@ -66,7 +66,13 @@ func TestForbiddenChangeEscalatesInNoNotation(t *testing.T) {
 // V5-264.
 func TestChangeOfMetadataIsDecidedBesideThatOfARule(t *testing.T) {
 	first, second := formatIngress("10.1.0.0/16", 443, 443), formatIngress("10.2.0.0/16", 443, 443)
+	formatSharedBlock := func(description string) string {
+		return strings.Replace(formatInlineRules("10.1.0.0/16", description), `"]`, `","10.2.0.0/16"]`, 1)
+	}
 	for resource, expected := range map[string]bool{
+		formatResource("aws_security_group.a", "update", formatInlineRules("10.1.0.0/16", "a"), formatSharedBlock("b")):                                    true,
+		formatResource("aws_security_group.a", "update", formatSharedBlock("a"), formatInlineRules("10.1.0.0/16", "b")):                                    true,
+		formatResource("aws_security_group.a", "update", formatInlineRules("10.1.0.0/16", "a"), formatSharedBlock("a")):                                    false,
 		formatResource(ruleType+".a", "update", first+`,"tags":{"a":"b"}`, second+`,"tags":{"a":"c"}`):                                                     true,
 		formatResource(ruleType+".a", "update", first+`,"tags":{"a":"b"}`, second+`,"tags":{"a":"b"}`):                                                     false,
 		formatResource(ruleType+".a", "delete,create", first+`,"description":"a"`, second+`,"description":"b"`):                                            true,
