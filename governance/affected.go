@@ -21,9 +21,3 @@ const (
 func IsUnidentifiedWrite(name string) bool {
 	return strings.HasSuffix(name, "*") && !strings.HasPrefix(name, GrantPrefix)
 }
-
-// SelectsSomeAddresses reports whether a restriction's pattern selects some Terraform addresses, but not all.
-// After `terraform state mv`, a plan equals that of an object that always had the new address.
-func SelectsSomeAddresses(pattern string) bool {
-	return strings.HasPrefix(pattern, TerraformAddressPrefix) && pattern != TerraformAddressPrefix+"*"
-}

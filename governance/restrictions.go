@@ -30,9 +30,6 @@ const (
 // DraftRestriction returns the unsigned action that places a restriction on the resources that pattern selects.
 // It covers all actions if none is given. attestor is empty if an operator signs.
 func (s State) DraftRestriction(reason, attestor, pattern string, actions []string, now time.Time) (*pb.SignedAction, error) {
-	if SelectsSomeAddresses(pattern) {
-		return nil, fmt.Errorf("pattern %q selects Terraform addresses, which an object can leave without a plan; restrict the object's ARN or name", pattern)
-	}
 	if !norm.NFC.IsNormalString(pattern) { // The ledger compares bytes, and a gateway accepts only names in this form.
 		return nil, fmt.Errorf("pattern %+q is not in Unicode normalization form C, expected %+q", pattern, norm.NFC.String(pattern))
 	}

@@ -1,7 +1,9 @@
 package terraform
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 
 	"github.com/pilgrim-cloud/declog/governance"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -31,4 +33,18 @@ func (w *Workspace) checkMoves(record *pb.RestrictionRecord) error {
 		}
 	}
 	return nil
+}
+
+// addressTypePrefix captures the word after "aws_" in the resource type of an address, or of a prefix of addresses.
+var addressTypePrefix = compileLazily(`^(?:module\.[^.\[]+(?:` + instanceKeyPattern + `)?\.)*aws_([a-z0-9]+)[_.]`)
+
+// mayHaveLeftAddress reports whether the resource's object can have had an address that pattern selects.
+// After `terraform state mv` or an import, a plan equals that of an object that always had the new address. Only its service is invariant.
+func (r *resourceReferences) mayHaveLeftAddress(pattern string) bool {
+	address, isAddress := strings.CutPrefix(pattern, addressPrefix)
+	if !isAddress || !r.hasPriorObject {
+		return false
+	}
+	groups := addressTypePrefix().FindStringSubmatch(address)
+	return groups == nil || r.mayBelongTo(cmp.Or(servicesByTypePrefix[groups[len(groups)-1]], "*"))
 }

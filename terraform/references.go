@@ -138,8 +138,8 @@ func (r *resourceReferences) findRestrictedReference(record *pb.RestrictionRecor
 	if restriction.FindRestrictionFunc(r.names, hasAction) != nil {
 		return "covers it"
 	}
-	if r.hasPriorObject && governance.SelectsSomeAddresses(pattern) && (len(actions) == 0 || slices.ContainsFunc(actions, hasAction) || hasAction(ActionUnmapped)) {
-		return "can have covered it before a move that no plan shows; replace that restriction by one of ARNs or names"
+	if r.mayHaveLeftAddress(pattern) && (len(actions) == 0 || slices.ContainsFunc(actions, hasAction) || hasAction(ActionUnmapped)) {
+		return "can have covered it before a move that no plan shows; to block only the restricted objects, replace that restriction by one of their ARNs or names"
 	}
 	// Otherwise a legal hold would block, for years, every object that only uses its bucket or key.
 	if len(actions) > 0 && !slices.ContainsFunc(actions, hasAction) && (r.isObject || !hasAction(ActionUnmapped)) {

@@ -63,6 +63,17 @@ func TestRestrictionOfAnAddressPrefixCoversAnObjectThatLeftIt(t *testing.T) {
 	checkRestricted(t, parsePlan(formatResources(formatResource("aws_s3_bucket.a", "create", "", `"bucket":"a"`))), "terraform/module.payments*", "", false)
 }
 
+// L8: the restriction of an address can be placed, and covers each existing object of the service that can have had that address.
+func TestRestrictionOfAnAddressCoversAnObjectThatLeftIt(t *testing.T) {
+	deletion := formatResources(formatResource("aws_db_instance.renamed", "delete", `"arn":"arn:aws:rds:r:1:db:a"`, ""))
+	for address, isCovered := range map[string]bool{
+		"aws_db_instance.a": true, `module.m["a.b"].aws_db_instance.a[0]`: true, "aws_rds_cluster_instance.a": true, "aws_cloudcontrolapi_resource.a": true,
+		"module.aws_s3_bucket.*": true, "aws_s*": true, "aws_s3_bucket.a": false, `module.m["a.b"].aws_s3_bucket.*`: false,
+	} {
+		checkRestricted(t, parsePlan(deletion), "terraform/"+address, "", isCovered)
+	}
+}
+
 // V5-78.
 func TestRestrictionOfAKindCoversItsNewObjects(t *testing.T) {
 	group := formatResource("aws_security_group.a", "create", "", `"vpc_id":"vpc-1","ingress":[{`+formatIngress("10.0.0.0/8", 22, 22)+`}]`, `"after_unknown":{"id":true,"arn":true}`)
