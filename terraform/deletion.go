@@ -120,7 +120,7 @@ func (m *resourceMapper) checkUnseenData() {
 	if !hasFinalSnapshot && m.resource.Type != "aws_ebs_snapshot" {
 		m.addGap("the deletion also destroys data that is newer than its backup: stop the writers, and check that the backup has their last data")
 	}
-	if !m.plan.isProxied { // The environment of the planning command can have hidden a tag.
+	if !m.plan.isProxied { // A tag can be newer than the plan, and the deletion is irreversible.
 		m.addGap("the plan can lack a tag that protects the data: check its tags, or use 'declog apply'")
 	}
 }

@@ -36,6 +36,7 @@ func TestGrantCommitsOnlyWithABoundAccount(t *testing.T) {
 	} {
 		plan := require.Value(terraform.ParsePlan(completePlan(addMembers(formatPlan("aws_iam_role_policy", `"actions":["create"],"after":`+formatRolePolicy(readGrant)),
 			`"variables":{"role":{"value":"arn:aws:iam::111122223333:role/a"}},"configuration":{"provider_config":{"aws":{"name":"aws","expressions":{`+test.expressions+`}}}}`))))
+		plan.IsRefreshed = true
 		plan.Account = test.account
 		changes := require.Value(plan.ListChanges(nil))
 		isEscalated := slices.ContainsFunc(changes, func(change terraform.Change) bool { return change.GetAction() == terraform.ActionUnmapped })
@@ -67,7 +68,7 @@ func TestResourceInAModuleHasTheTargetOfItsProviderAlias(t *testing.T) {
 
 func listChangesInAccount(t *testing.T, text string) []terraform.Change {
 	t.Helper()
-	plan := require.Value(terraform.ParsePlan(completePlan(text)))
+	plan := parsePlan(text)
 	plan.Account = "111122223333"
 	return require.Value(plan.ListChanges(nil))
 }

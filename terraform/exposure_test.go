@@ -8,7 +8,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
-	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
 
@@ -34,7 +33,7 @@ func formatIngress(cidr string, fromPort, toPort int) string {
 
 // predictOutcome returns the result of a plan under the shipped policies, with favorable evidence.
 func predictOutcome(text string) string {
-	return predictPlanOutcome(require.Value(terraform.ParsePlan(completePlan(text))))
+	return predictPlanOutcome(parsePlan(text))
 }
 
 func predictPlanOutcome(plan *terraform.Plan) string {

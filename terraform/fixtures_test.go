@@ -86,7 +86,13 @@ func addResourceBlocks(text string) []byte {
 }
 
 func parsePlan(text string) *terraform.Plan {
-	return require.Value(terraform.ParsePlan(completePlan(text)))
+	return markRefreshed(require.Value(terraform.ParsePlan(completePlan(text))))
+}
+
+// markRefreshed makes plan count as a result of SavedPlan.CreatePlan.
+func markRefreshed(plan *terraform.Plan) *terraform.Plan {
+	plan.IsRefreshed = true
+	return plan
 }
 
 // readSavedPlan takes the root module's source, and pairs of a path below tfconfig/ and its content.
@@ -96,7 +102,7 @@ func readSavedPlan(t *testing.T, text, source string, otherFiles ...string) *ter
 	for index := 0; index < len(otherFiles); index += 2 {
 		members["tfconfig/"+otherFiles[index]] = otherFiles[index+1]
 	}
-	return require.Value(createArchive(t, text, members).ReadPlan(t.Context()))
+	return markRefreshed(require.Value(createArchive(t, text, members).ReadPlan(t.Context())))
 }
 
 func checkSavedOutcome(t *testing.T, text, source, expected string, otherFiles ...string) {

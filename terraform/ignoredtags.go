@@ -44,11 +44,16 @@ func (m *resourceMapper) checkIgnoredTags() {
 	}
 }
 
-// checkIgnoredTagVariables returns an error if the environment makes the AWS provider hide tags, which no plan shows.
-func (p *Plan) checkIgnoredTagVariables() error {
+// checkEnvironment is checkIgnoredTagVariables for a plan that uses the AWS provider.
+func (p *Plan) checkEnvironment() error {
 	if !slices.ContainsFunc(p.document.ResourceChanges, func(r resourceChange) bool { return IsAWSProvider(r.ProviderName) }) {
 		return nil
 	}
+	return checkIgnoredTagVariables()
+}
+
+// checkIgnoredTagVariables returns an error if the environment makes the AWS provider hide tags, which no plan shows.
+func checkIgnoredTagVariables() error {
 	for _, variable := range os.Environ() {
 		if name, value, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "TF_AWS_IGNORE_TAGS_") && value != "" {
 			return fmt.Errorf("the environment variable %s can hide a tag that protects a resource; unset it, use the provider's block ignore_tags, and plan again", name)

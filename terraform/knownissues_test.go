@@ -47,15 +47,6 @@ func TestOldNameIsNotLoggedAfterItsSecretSourceHasLeftThePlan(t *testing.T) {
 	knownbug.ExpectFailure(t, "L17", violation, "old name")
 }
 
-// The group has a freeze tag, which TF_AWS_IGNORE_TAGS_KEYS hid while planning.
-func TestGateDoesNotPassARuleOfAGroupWithAHiddenFreeze(t *testing.T) {
-	var violation error
-	if predictOutcome(formatTaggedRule(`"tags_all":{}`)) == "committed" {
-		violation = errors.New("the rule commits")
-	}
-	knownbug.ExpectFailure(t, "L7", violation, "rule commits")
-}
-
 // Only a claimed change outdates evidence, and an attestor can depend on the absence of the queue.
 func TestExemptCreationHasAChangeThatOutdatesEvidence(t *testing.T) {
 	plan := parsePlan(formatCreation("aws_sqs_queue", `"name":"jobs"`, ""))

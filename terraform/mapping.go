@@ -320,6 +320,7 @@ func (m *resourceMapper) mapResource() error {
 		m.checkAttributes()
 		m.checkAccount()
 		m.checkIgnoredTags()
+		m.checkRefresh()
 	}
 	m.checkProtection()
 	if len(m.changes)+len(m.gaps) == 0 {

@@ -33,8 +33,7 @@ func formatRolePolicy(statements ...string) string {
 
 func listChangesWithKey(t *testing.T, text, digestKey string) []terraform.Change {
 	t.Helper()
-	plan, err := terraform.ParsePlan(completePlan(text))
-	require.NoError(t, err)
+	plan := parsePlan(text)
 	plan.ReferenceTime = time.Date(2026, 3, 1, 0, 0, 0, 0, time.UTC)
 	changes, err := plan.ListChanges([]byte(digestKey))
 	require.NoError(t, err)
@@ -208,7 +207,7 @@ func TestTextEncodingsGiveSameChanges(t *testing.T) {
 	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(plan)
 	require.NoError(t, err)
 	for _, text := range []string{wide, "\ufeff" + plan} {
-		checkSummaries(t, require.Value(require.Value(terraform.ParsePlan(strings.NewReader(text))).ListChanges(nil)), test.expected)
+		checkSummaries(t, require.Value(markRefreshed(require.Value(terraform.ParsePlan(strings.NewReader(text)))).ListChanges(nil)), test.expected)
 	}
 }
 

@@ -84,7 +84,7 @@ func TestOpenTofuReproducesExamplePlan(t *testing.T) {
 	example, err := os.ReadFile(examplePath)
 	require.NoError(t, err)
 	summarizeAtPlanTime := func(text []byte) []string {
-		parsed := require.Value(terraform.ParsePlan(bytes.NewReader(text)))
+		parsed := markRefreshed(require.Value(terraform.ParsePlan(bytes.NewReader(text))))
 		parsed.ReferenceTime = gjson.GetBytes(text, "timestamp").Time()
 		return summarizeChanges(require.Value(parsed.ListChanges(nil)))
 	}

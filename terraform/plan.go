@@ -30,6 +30,9 @@ type Plan struct {
 	ReferenceTime time.Time
 	// AllowsAnyAge makes OpenWorkspace accept an outdated ReferenceTime, and any environment. Set it only to record a result, never to submit or gate.
 	AllowsAnyAge bool
+	// IsRefreshed asserts that the planning command has read every resource and data source, and that its environment hid no tag.
+	// SavedPlan.CreatePlan sets it. CreateWorkspace records it, and OpenWorkspace restores it.
+	IsRefreshed bool
 	// Account, if set, names the account of the credentials in the environment, which a plan need not show.
 	Account string
 	// Exemptions, if set, cover changes that ListChanges leaves out. A gate must verify that they are in force.

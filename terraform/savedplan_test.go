@@ -68,7 +68,7 @@ func TestOnlyTheProvisionersOfAResourceEscalateIt(t *testing.T) {
 		{deletion, `removed { from = aws_security_group_rule.a }`, 1},
 		{creation, "", 1},
 	} {
-		changes := require.Value(require.Value(createSavedPlan(t, test.text, test.source).ReadPlan(t.Context())).ListChanges(nil))
+		changes := require.Value(readSavedPlan(t, test.text, test.source).ListChanges(nil))
 		if len(changes) != test.changeCount {
 			t.Errorf("source %q gives the changes %q, expected %d", test.source, summarizeChanges(changes), test.changeCount)
 		}

@@ -36,7 +36,7 @@ func addCallerIdentity(plan, account string) string {
 
 func listSavedChanges(t *testing.T, saved terraform.SavedPlan) []terraform.Change {
 	t.Helper()
-	plan := require.Value(saved.ReadPlan(t.Context()))
+	plan := markRefreshed(require.Value(saved.ReadPlan(t.Context())))
 	plan.Account = ownAccount
 	return require.Value(plan.ListChanges(nil))
 }

@@ -62,7 +62,7 @@ func CreateWorkspace(directory string, plan *Plan) (*Workspace, error) {
 			return nil, err
 		}
 	}
-	if err := renewReferenceTime(directory, plan); err != nil {
+	if err := cmp.Or(renewReferenceTime(directory, plan), storeRefresh(directory, plan)); err != nil {
 		return nil, err
 	}
 	workspace, err := OpenWorkspace(directory, plan)
@@ -84,7 +84,7 @@ func (w *Workspace) writeChanges() error {
 	return group.Wait()
 }
 
-// OpenWorkspace writes nothing. The changes come from plan, never from a change.json. It sets plan.ReferenceTime.
+// OpenWorkspace writes nothing. The changes come from plan, never from a change.json. It sets plan.ReferenceTime and plan.IsRefreshed.
 func OpenWorkspace(directory string, plan *Plan) (*Workspace, error) {
 	keyPath := filepath.Join(directory, digestKeyFile)
 	key, err := textfile.ReadBytes(keyPath, textfile.MaxSettingsBytes)
@@ -96,9 +96,9 @@ func OpenWorkspace(directory string, plan *Plan) (*Workspace, error) {
 	}
 	reference, err := readReferenceTime(directory)
 	if err == nil && !plan.AllowsAnyAge {
-		err = cmp.Or(reference.checkAge(plan), plan.checkIgnoredTagVariables())
+		err = cmp.Or(reference.checkAge(plan), plan.checkEnvironment())
 	}
-	if err != nil {
+	if err := cmp.Or(err, loadRefresh(directory, plan)); err != nil {
 		return nil, err
 	}
 	plan.ReferenceTime = reference.Time

@@ -25,6 +25,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/terraform"
 )
 
 const exitCommitted, exitFailed, exitRefused, exitEscalated, exitApproved = 0, 1, 3, 4, 6
@@ -298,7 +299,10 @@ func TestPlanCollectsEvidenceAgainForEachRun(t *testing.T) {
 	require.NoError(t, os.WriteFile(filterPath, []byte(`{action, resource, content, result: "pass", principal: .content.principal, mfa: true, holds: [],
 		status: (if .kind == "backup" then "verified" else "active" end), snapshot_at: .content.created_before, location: "vault"}`), 0o600))
 	p := startCollectingProposer(t, fmt.Sprintf("[[command]]\nkinds = ['backup', 'hold-status', 'identity', 'reachability']\ncommand = ['jq', '-f', %q]", filterPath))
-	plan := "--terraform-plan=" + require.Value(filepath.Abs("../../examples/terraform/plan.json"))
+	planPath := require.Value(filepath.Abs("../../examples/terraform/plan.json"))
+	plan, parsed := "--terraform-plan="+planPath, require.Value(terraform.ReadPlanFile(planPath))
+	parsed.IsRefreshed = true
+	require.Value(terraform.CreateWorkspace(filepath.Join(p.directory, "workspace"), parsed))
 	p.runCommand(exitCommitted, "", "submit", plan, "--workspace=workspace", "--collect")
 	p.runCommand(exitCommitted, "", "gate", plan, "--workspace=workspace", "--allow-simulation")
 	require.NoError(t, os.WriteFile(filterPath, []byte("[]"), 0o600))

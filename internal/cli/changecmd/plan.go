@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -77,6 +78,16 @@ func (f *planFlags) loadPlan(ctx context.Context) (err error) {
 	return err
 }
 
+// createPlan is loadPlan for a saved plan that it first creates with options.
+func (f *planFlags) createPlan(ctx context.Context, options []string, output io.Writer) (err error) {
+	savedPlan := f.savedPlan
+	savedPlan.Path = f.path
+	if f.parsed, err = savedPlan.CreatePlan(ctx, options, output); err == nil {
+		f.parsed.Account = f.account
+	}
+	return err
+}
+
 // loadWorkspace passes the result of loadPlan to load, with the directory of its workspace.
 func (f *planFlags) loadWorkspace(load func(string, *terraform.Plan) (*terraform.Workspace, error)) (*terraform.Workspace, error) {
 	return load(f.getDirectory(), f.parsed)
@@ -89,18 +100,37 @@ func (f *planFlags) getDirectory() string {
 func NewPlanCommand(app *console.Application) *cobra.Command {
 	var plan planFlags
 	var devDirectory, exemptionsPath string
+	var createsPlan bool
 	cluster := console.ClusterFlags{Timeout: console.DefaultReadTimeout}
 	command := &cobra.Command{
-		Use:   "plan FILE",
+		Use:   "plan FILE [--create [-- OPTION...]]",
 		Short: "List the changes of a Terraform or OpenTofu plan and create a directory for the evidence of each",
 		Long: `Map a saved plan or the output of 'terraform show -json' to changes, and create the plan's workspace. Only --config contacts validators.
-Put attested evidence into each change's directory evidence/, then run 'declog submit --terraform-plan FILE'.`,
+Put attested evidence into each change's directory evidence/, then run 'declog submit --terraform-plan FILE'.
+
+With --create, it first runs 'terraform plan -out FILE' with the options after '--'. Any other plan can lack a tag that protects an
+existing object, so its changes of such objects escalate.`,
 		Example: "  declog plan plan.json --simulate-evidence D",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			plan.path = arguments[0]
-			if err := plan.loadPlan(command.Context()); err != nil {
+		Args: func(command *cobra.Command, arguments []string) error {
+			if createsPlan && command.ArgsLenAtDash() == 1 {
+				return nil
+			}
+			return cobra.ExactArgs(1)(command, arguments)
+		},
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if plan.path = arguments[0]; plan.path == "" {
+				return console.NewUsageError("the name of the plan is empty")
+			}
+			if createsPlan {
+				err = plan.createPlan(command.Context(), arguments[1:], app.Stderr)
+			} else {
+				err = plan.loadPlan(command.Context())
+			}
+			if err != nil {
 				return err
+			}
+			if devDirectory != "" && plan.savedPlan.Path == "" && !terraform.IsSavedPlan(plan.path) { // --create cannot produce a JSON example.
+				plan.parsed.IsRefreshed = true
 			}
 			workspace, err := plan.loadWorkspace(func(directory string, parsed *terraform.Plan) (workspace *terraform.Workspace, err error) {
 				if cluster.ConfigPath != "" {
@@ -139,7 +169,9 @@ Put attested evidence into each change's directory evidence/, then run 'declog s
 	plan.addWorkspaceFlags(command)
 	command.Flags().StringVar(&cluster.ConfigPath, "config", "", "leave out the resources that are exempt in the log of this client configuration `FILE`")
 	command.Flags().StringVar(&exemptionsPath, "exemptions", "", "preview the exemptions in this `FILE`; submit and gate use those in force")
+	command.Flags().BoolVar(&createsPlan, "create", false, "first run 'terraform plan -out FILE', so that the plan is known to have the current tags")
 	command.MarkFlagsMutuallyExclusive("config", "exemptions")
-	command.Flags().StringVar(&devDirectory, "simulate-evidence", "", "fabricate favorable evidence and attest it with the keys in the `DIRECTORY` of 'declog dev'")
+	command.MarkFlagsMutuallyExclusive("create", "saved-plan")
+	command.Flags().StringVar(&devDirectory, "simulate-evidence", "", "fabricate favorable evidence and attest it with the keys in the `DIRECTORY` of 'declog dev'; a plan's JSON then counts as made by --create")
 	return command
 }
