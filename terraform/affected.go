@@ -61,6 +61,16 @@ var nameSources = []nameSource{
 	{"aws_volume_attachment", "volume_id", "arn:{partition}:ec2:{region}:{account}:volume/"},
 }
 
+// newStoreNameSources give the ARN of a new data store, which the plan has as unknown. An attestation that the store is absent depends on that name.
+var newStoreNameSources = []nameSource{
+	{"aws_cloudwatch_log_group", "name", "arn:{partition}:logs:{region}:{account}:log-group:"},
+	{"aws_dynamodb_table", "name", "arn:{partition}:dynamodb:{region}:{account}:table/"},
+	{"aws_ecr_repository", "name", "arn:{partition}:ecr:{region}:{account}:repository/"},
+	{"aws_kinesis_stream", "name", "arn:{partition}:kinesis:{region}:{account}:stream/"},
+	{"aws_secretsmanager_secret", "name", "arn:{partition}:secretsmanager:{region}:{account}:secret:"},
+	{"aws_sqs_queue", "name", "arn:{partition}:sqs:{region}:{account}:"},
+}
+
 func (r resourceIdentity) listNameSources() []nameSource {
 	if IsAWSProvider(r.ProviderName) {
 		return nameSources
@@ -103,7 +113,11 @@ func (m *resourceMapper) findNewIdentifier(attribute, prefixes string) identifie
 
 // listIdentifiers omits the ID or ARN of a new object if its kind is not known.
 func (m *resourceMapper) listIdentifiers() (identifiers []identifier) {
-	for _, source := range m.resource.listNameSources() {
+	sources := m.resource.listNameSources()
+	if m.after["arn"] == unknownValue && IsAWSProvider(m.resource.ProviderName) {
+		sources = slices.Concat(sources, newStoreNameSources)
+	}
+	for _, source := range sources {
 		if !matchesAny([]string{source.typePattern}, m.resource.Type) {
 			continue
 		}

@@ -65,15 +65,15 @@ func TestSensitiveIdentifierIsAWildcard(t *testing.T) {
 }
 
 func TestExemptWriteWithAnUnknownIdentifierIsCheckedOnItsFinalValue(t *testing.T) {
-	const resourceType = "aws_s3_bucket"
-	plan := readSavedPlan(t, formatResources(formatResource(resourceType+".a", "create", "", `"region":"r"`, `"after_unknown":{"bucket":true}`)),
-		`resource "aws_s3_bucket" "a" { bucket = local.name }`)
+	const resourceType, prefix = "aws_subnet", "arn:aws:ec2:r:1:vpc/"
+	plan := readSavedPlan(t, formatResources(formatResource(resourceType+".a", "create", "", `"region":"r"`, `"after_unknown":{"vpc_id":true}`)),
+		`resource "aws_subnet" "a" { vpc_id = local.id }`)
 	plan.Exemptions = exemptEverything
-	require.ErrorIs(t, require.Value(terraform.CreateWorkspace(t.TempDir(), plan)).CheckRestrictions(newRestrictedState("arn:aws:s3:::c")), verify.ErrRestricted)
+	require.ErrorIs(t, require.Value(terraform.CreateWorkspace(t.TempDir(), plan)).CheckRestrictions(newRestrictedState(prefix+"vpc-2")), verify.ErrRestricted)
 	application := require.Value(terraform.CreateApplication(t.TempDir(), plan))
-	step := require.Value(application.BeginWrite(newWrite(resourceType, "", `"region":"r","bucket":"b"`)))
-	require.ErrorIs(t, step.Workspace.CheckRestrictions(newRestrictedState("arn:aws:s3:::b")), verify.ErrRestricted)
-	require.NoError(t, step.Workspace.CheckRestrictions(newRestrictedState("arn:aws:s3:::c")))
+	step := require.Value(application.BeginWrite(newWrite(resourceType, "", `"region":"r","vpc_id":"vpc-1"`)))
+	require.ErrorIs(t, step.Workspace.CheckRestrictions(newRestrictedState(prefix+"vpc-1")), verify.ErrRestricted)
+	require.NoError(t, step.Workspace.CheckRestrictions(newRestrictedState(prefix+"vpc-2")))
 }
 
 // V4-4.
@@ -132,8 +132,9 @@ func TestChangeThatCanOutdateEvidenceIsNeverExempt(t *testing.T) {
 		formatResource("azurerm_role_definition.a", "update", `"permissions":["a"]`, `"permissions":["*"]`):                                          false,
 		formatResource("aws_future_setting.a", "create", "", `"name":"b"`):                                                                           false,
 		formatResource("aws_route53_record.a", "delete", `"name":"b"`, ""):                                                                           false,
-		formatResource("aws_iam_role.a", "create", "", `"name":"b"`):                                                                                 true,
-		formatResource("aws_s3_bucket.a", "create", "", `"bucket":"b"`):                                                                              true,
+		formatResource("aws_iam_role.a", "create", "", `"name":"b"`):                                                                                 false,
+		formatResource("aws_vpc.a", "create", "", `"cidr_block":"10.0.0.0/16"`):                                                                      true,
+		formatResource("aws_s3_bucket.a", "create", "", `"bucket":"b"`):                                                                              false,
 		formatResource(ruleType+".a", "create", "", publicRule):                                                                                      false,
 		formatResource(ruleType+".a", "create", "", `"protocol":"tcp"`, `"after_unknown":{"cidr_blocks":true},"after_sensitive":{"cidr_blocks":[]}`): false,
 		formatResource(ruleType+".a", "create", "", formatIngress("10.0.0.0/8", 22, 22)):                                                             false,
@@ -152,14 +153,14 @@ func TestChangeThatCanOutdateEvidenceIsNeverExempt(t *testing.T) {
 
 // V4-24.
 func TestExemptChangeOnWhichAnOwnPolicyCanDependIsRefused(t *testing.T) {
-	plan := parsePlan(formatResources(formatResource("aws_s3_bucket.a", "create", "", `"bucket":"b"`)))
+	plan := parsePlan(formatResources(formatResource("aws_subnet.a", "create", "", `"vpc_id":"vpc-1"`)))
 	plan.Exemptions = exemptEverything
 	exemptWorkspace := require.Value(terraform.CreateWorkspace(t.TempDir(), plan))
 	plan.Exemptions = nil
 	decidedWorkspace := require.Value(terraform.CreateWorkspace(t.TempDir(), plan))
 	for template, isRefused := range map[string]bool{
-		"{resource}": true, "{role}": true, "bucket/{name}#tags": true, "bucket/b": true, "bucket/b/key": true, "bucket/c/..": true, "arn:aws:s3:::{name}": true,
-		"bucket/c": false, "deployment/{name}": false, "": false,
+		"{resource}": true, "{role}": true, "terraform/{name}#tags": true, "vpc/vpc-1": true, "vpc/vpc-1/subnets": true, "terraform/a/..": true, "arn:aws:ec2:{name}": true,
+		"vpc/vpc-2": false, "deployment/{name}": false, "": false,
 	} {
 		policy := &pb.Policy{Domain: "own", Obligations: []*pb.Obligation{{DependsOn: strings.Fields(template)}}}
 		state := governance.State{Log: &genesis.Log{Configuration: &pb.Configuration{Policies: []*pb.Policy{policy}}}}

@@ -43,16 +43,16 @@ func TestValueThatDerivesFromAnUnmarkedCopyIsAnError(t *testing.T) {
 func TestInstanceKeyOrOldValueThatDerivesFromAnUnmarkedCopyIsAnError(t *testing.T) {
 	const forEach = "for_each = toset([md5(data.aws_sqs_queue.b[0].arn)])"
 	formatPlan := func(address string) string {
-		return addMembers(formatResources(strings.Replace(formatResource("aws_kinesis_stream.a", "create", "", `"name":"t"`), "aws_kinesis_stream.a", address, 1)), stateWithCopy)
+		return addMembers(formatResources(strings.Replace(formatResource("aws_cloudwatch_query_definition.a", "create", "", `"name":"t"`), "aws_cloudwatch_query_definition.a", address, 1)), stateWithCopy)
 	}
 	exemptions := &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"create"}, Attributes: []string{"*"}}}}
 	for _, test := range []struct{ text, source, expected string }{
-		{formatPlan(`aws_kinesis_stream.a[\"contract\"]`), `resource "aws_kinesis_stream" "a" {}`, "an instance key contains"},
-		{formatPlan(`aws_kinesis_stream.a[\"k\"]`), `resource "aws_kinesis_stream" "a" { ` + forEach + " }", "can derive"},
-		{formatPlan(`module.m[\"k\"].aws_kinesis_stream.a`), `module "m" { ` + forEach + " }", "can derive"},
-		{formatCopyPlan("aws_kinesis_stream", "delete", `"name":"t"`, "", stateWithCopy), `resource "aws_kinesis_stream" "a" { name = md5(data.aws_sqs_queue.b[0].arn) }`, "can derive"},
+		{formatPlan(`aws_cloudwatch_query_definition.a[\"contract\"]`), `resource "aws_cloudwatch_query_definition" "a" {}`, "an instance key contains"},
+		{formatPlan(`aws_cloudwatch_query_definition.a[\"k\"]`), `resource "aws_cloudwatch_query_definition" "a" { ` + forEach + " }", "can derive"},
+		{formatPlan(`module.m[\"k\"].aws_cloudwatch_query_definition.a`), `module "m" { ` + forEach + " }", "can derive"},
+		{formatCopyPlan("aws_cloudwatch_query_definition", "delete", `"name":"t"`, "", stateWithCopy), `resource "aws_cloudwatch_query_definition" "a" { name = md5(data.aws_sqs_queue.b[0].arn) }`, "can derive"},
 	} {
-		plan := readSavedPlan(t, test.text, test.source, "m-m/main.tf", `resource "aws_kinesis_stream" "a" {}`)
+		plan := readSavedPlan(t, test.text, test.source, "m-m/main.tf", `resource "aws_cloudwatch_query_definition" "a" {}`)
 		checkError(t, plan, test.expected)
 		plan.Exemptions = exemptions
 		checkError(t, plan, test.expected)

@@ -52,7 +52,7 @@ func (p *Plan) findExemption(r *resourceChange) *pb.Exemption {
 	if len(names) == 0 && slices.Contains(r.Change.Actions, "update") { // The plan does not show what changes.
 		return nil
 	}
-	if !p.changesNoExistingObject(r, names) {
+	if !r.changesNoNamedObject(names) {
 		return nil
 	}
 	for _, exemption := range p.Exemptions.GetExemptions() {

@@ -2,9 +2,11 @@ package terraform_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/operator/pipeline"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -34,15 +36,15 @@ func checkExempt(t *testing.T, list *pb.ExemptionList, text string, isExpected b
 
 func TestExampleExemptionsCoverOnlyHarmlessChanges(t *testing.T) {
 	list := require.Value(pipeline.ReadExemptionsFile("../examples/terraform/exemptions.txtpb"))
-	configureBucket := func(after, unknown, members string) string {
-		return addMembers(formatCreation("aws_s3_bucket", after, unknown),
-			`"configuration":{"root_module":{"resources":[{"address":"aws_s3_bucket.a","type":"aws_s3_bucket","name":"a",`+members+`}]}}`)
+	configureVolume := func(after, unknown, members string) string {
+		return addMembers(formatCreation("aws_ebs_volume", after, unknown),
+			`"configuration":{"root_module":{"resources":[{"address":"aws_ebs_volume.a","type":"aws_ebs_volume","name":"a",`+members+`}]}}`)
 	}
 	const blocks = `"block_public_acls":true,"block_public_policy":true,"ignore_public_acls":true`
 	for _, text := range []string{
-		formatCreation("aws_s3_bucket", `"bucket":"logs","acl":"private"`, ""),
-		configureBucket(`"bucket":"logs"`, `"acl":true,"policy":true,"id":true`, `"expressions":{"bucket":{}}`),
-		strings.Replace(formatCreation("aws_sqs_queue", `"name":"jobs"`, ""), "registry.opentofu.org/hashicorp/aws", "aws.west", 1),
+		formatCreation("aws_subnet", `"vpc_id":"vpc-1","map_public_ip_on_launch":false`, ""),
+		configureVolume(`"size":8`, `"snapshot_id":true,"id":true`, `"expressions":{"size":{}}`),
+		strings.Replace(formatCreation("aws_vpc", `"cidr_block":"10.0.0.0/16"`, ""), "registry.opentofu.org/hashicorp/aws", "aws.west", 1),
 	} {
 		checkExempt(t, list, text, true)
 		checkExempt(t, nil, text, false)
@@ -60,11 +62,11 @@ func TestExampleExemptionsCoverOnlyHarmlessChanges(t *testing.T) {
 		formatUpdate("aws_ebs_volume", `"tags":{"legal-hold":"yes"}`, `"tags":{"legal-hold":"no"}`),
 		formatUpdate("aws_cloudwatch_log_group", `"retention_in_days":365`, `"retention_in_days":1`),
 		formatCreation("aws_s3_bucket", `"acl":"public-read"`, ""),
-		configureBucket("", `"policy":true`, `"expressions":{"policy":{}}`),
-		configureBucket("", `"acl":true`, `"expressions":{"acl":{"references":["local.acl"]}}`),
-		configureBucket(`"grant":[{"type":"Group"}]`, "", `"expressions":{}`),
-		configureBucket(`"grant":{"type":"Group"}`, "", `"expressions":{}`),
-		configureBucket("", "", `"provisioners":[{}]`),
+		configureVolume("", `"snapshot_id":true`, `"expressions":{"snapshot_id":{}}`),
+		configureVolume("", `"snapshot_id":true`, `"expressions":{"snapshot_id":{"references":["local.snapshot"]}}`),
+		configureVolume(`"grant":[{"type":"Group"}]`, "", `"expressions":{}`),
+		configureVolume(`"grant":{"type":"Group"}`, "", `"expressions":{}`),
+		configureVolume("", "", `"provisioners":[{}]`),
 		formatCreation("aws_s3_bucket_public_access_block", blocks, ""),
 		formatCreation("aws_s3_bucket_policy", `"bucket":"logs"`, ""),
 		formatCreation("aws_sqs_queue", `"policy":"{}"`, ""),
@@ -72,22 +74,22 @@ func TestExampleExemptionsCoverOnlyHarmlessChanges(t *testing.T) {
 		formatCreation("aws_subnet", `"map_public_ip_on_launch":true`, ""),
 		formatCreation("aws_route_table", `"route":[{"cidr_block":"0.0.0.0/0"}]`, ""),
 		formatCreation("aws_eip", `"instance":"i-1"`, ""),
-		formatPlan("aws_sqs_queue", `"actions":["create"],"after":{},"after_unknown":true`),
-		formatPlan("aws_sqs_queue", `"actions":["delete"],"before":{"arn":"arn:q"}`),
-		formatPlan("aws_sqs_queue", `"actions":["create","delete"],"before":{"arn":"arn:q"},"after":{}`),
-		strings.Replace(formatCreation("aws_sqs_queue", "", ""), "registry.opentofu.org", "example.com", 1),
+		formatPlan("aws_ebs_volume", `"actions":["create"],"after":{},"after_unknown":true`),
+		formatPlan("aws_ebs_volume", `"actions":["delete"],"before":{"arn":"arn:q"}`),
+		formatPlan("aws_ebs_volume", `"actions":["create","delete"],"before":{"arn":"arn:q"},"after":{}`),
+		strings.Replace(formatCreation("aws_ebs_volume", "", ""), "registry.opentofu.org", "example.com", 1),
 	} {
 		checkExempt(t, list, text, false)
 	}
 }
 
 func TestUnknownBlockIsUnsetOnlyIfTheSavedPlanHasNoDynamicBlock(t *testing.T) {
-	text := addMembers(formatPlan("aws_s3_bucket", `"actions":["create"],"after":{},"after_unknown":{"id":true,"grant":true},"after_sensitive":{"grant":[]}`),
-		`"configuration":{"root_module":{"resources":[{"address":"aws_s3_bucket.a"}]}}`)
+	text := addMembers(formatPlan("aws_route_table", `"actions":["create"],"after":{},"after_unknown":{"id":true,"route":true},"after_sensitive":{"route":[]}`),
+		`"configuration":{"root_module":{"resources":[{"address":"aws_route_table.a"}]}}`)
 	list := require.Value(pipeline.ReadExemptionsFile("../examples/terraform/exemptions.txtpb"))
 	checkExempt(t, list, text, false)
-	for source, expectedCount := range map[string]int{`bucket = "a"`: 1, `dynamic "versioning" {}`: 1, `dynamic "grant" {}`: 0, `dynamic "gr\u0061nt" {}`: 0} {
-		plan := require.Value(createSavedPlan(t, text, "resource \"aws_s3_bucket\" \"a\" {\n"+source+"\n}").ReadPlan(t.Context()))
+	for source, expectedCount := range map[string]int{`vpc_id = "a"`: 1, `dynamic "timeouts" {}`: 1, `dynamic "route" {}`: 0, `dynamic "r\u006fute" {}`: 0} {
+		plan := require.Value(createSavedPlan(t, text, "resource \"aws_route_table\" \"a\" {\n"+source+"\n}").ReadPlan(t.Context()))
 		plan.Exemptions = list
 		if count := len(plan.ListExemptResources()); count != expectedCount {
 			t.Errorf("%s gives %d exempt resources, expected %d", source, count, expectedCount)
@@ -115,8 +117,8 @@ var exemptEverything = &pb.ExemptionList{Exemptions: []*pb.Exemption{
 
 // L11, L14, V5-79.
 func TestNoChangeOfAnExistingObjectIsExempt(t *testing.T) {
-	isNewObject := map[string]bool{
-		"aws_s3_bucket": true, "aws_sqs_queue": true, "aws_cloudwatch_log_group": true, "aws_subnet": true, "aws_iam_role": true, "aws_dynamodb_table": true,
+	isUnnamedObject := map[string]bool{
+		"aws_subnet": true, "aws_ebs_volume": true, "aws_s3_bucket": false, "aws_sqs_queue": false, "aws_cloudwatch_log_group": false, "aws_iam_role": false, "aws_dynamodb_table": false,
 		"aws_security_group": false, ruleType: false, "aws_vpc_security_group_egress_rule": false, "aws_vpc_security_group_ingress_rule": false, "aws_ec2_tag": false,
 		"aws_iam_role_policy": false, "aws_s3_bucket_versioning": false, "aws_s3_bucket_public_access_block": false, "aws_route53_record": false, "aws_ecs_service": false,
 		"aws_cloudwatch_dashboard": false, "aws_sns_topic": false, "aws_lb_listener_rule": false, "minio_s3_bucket": false, "kubernetes_labels": false, "aws_future_setting": false,
@@ -125,7 +127,7 @@ func TestNoChangeOfAnExistingObjectIsExempt(t *testing.T) {
 		`"name":"a"`, `"name":"a","tags":{"team":"data"}`, `"name":"a","tags":{"Status":"lifted"}`, `"name":"a","labels":{"legal-hold":"true"}`, `"name":"a","description":"change freeze"`,
 		`"bucket":"b"`, formatIngress("10.0.0.0/8", 22, 22), formatIngress("0.0.0.0/0", 443, 443),
 	}
-	for resourceType, isNew := range isNewObject {
+	for resourceType, isUnnamed := range isUnnamedObject {
 		checkResource := func(actions, before, after string, isExpected bool) {
 			plan := parsePlan(formatResources(formatResource(resourceType+".a", actions, before, after)))
 			plan.Exemptions = exemptEverything
@@ -134,7 +136,7 @@ func TestNoChangeOfAnExistingObjectIsExempt(t *testing.T) {
 			}
 		}
 		for index, before := range values {
-			checkResource("create", "", before, isNew)
+			checkResource("create", "", before, isUnnamed)
 			checkResource("delete", before, "", false)
 			for _, actions := range []string{"update", "delete,create", "create,delete"} {
 				checkResource(actions, before, values[(index+1)%len(values)], false)
@@ -150,56 +152,19 @@ func TestCreationThatWritesToAnotherObjectIsNotExempt(t *testing.T) {
 	checkExempt(t, exemptEverything, formatCreation("aws_secretsmanager_secret", `"force_overwrite_replica_secret":true`, ""), false)
 }
 
-func TestBucketSettingIsExemptOnlyAfterTheCreationOfItsBucket(t *testing.T) {
-	const unknownBucket = `"after_unknown":{"bucket":true}`
-	nameResource := func(resource string) string { return addMembers(resource, `"name":"a"`) }
-	created, kept := formatResource("aws_s3_bucket.a[0]", "create", "", `"bucket":"b"`), formatResource("aws_s3_bucket.a[1]", "no-op", `"bucket":"c"`, `"bucket":"c"`)
-	for _, test := range []struct {
-		expression, name string
-		buckets          []string
-		isExempt         bool
-	}{
-		{"aws_s3_bucket.a[0].bucket", "b", []string{created, kept}, true},
-		{"aws_s3_bucket.a[1].bucket", "c", []string{created, kept}, false},
-		{`"b"`, "b", []string{created}, false},
-		{"aws_s3_bucket.a[0].id", "", []string{created}, true},
-		{"aws_s3_bucket.a[count.index].id", "", []string{created}, true},
-		{"aws_s3_bucket.a[count.index].id", "", []string{created, kept}, false},
-		{"aws_s3_bucket.a[0].id", "", []string{strings.Replace(created, `"aws_s3_bucket.a`, `"module.m.aws_s3_bucket.a`, 1)}, false},
-		{"aws_s3_bucket.a[0].tags.id", "", []string{created}, false},
-		{`trimsuffix(aws_s3_bucket.a[0].id, "-new")`, "", []string{created}, false},
+// L11: only a claimed change outdates evidence, and an attestor can depend on the absence of each of these names.
+func TestCreationOfANamedObjectHasAChangeThatAffectsItsName(t *testing.T) {
+	const location = ":r:" + otherAccount + ":"
+	for resourceType, name := range map[string]string{
+		"aws_s3_bucket": "bucket/jobs", "aws_iam_role": "role/jobs", "aws_sqs_queue": "arn:aws:sqs" + location + "jobs",
+		"aws_cloudwatch_log_group": "arn:aws:logs" + location + "log-group:jobs", "aws_dynamodb_table": "arn:aws:dynamodb" + location + "table/jobs",
+		"aws_ecr_repository": "arn:aws:ecr" + location + "repository/jobs", "aws_kinesis_stream": "arn:aws:kinesis" + location + "stream/jobs",
+		"aws_secretsmanager_secret": "arn:aws:secretsmanager" + location + "secret:jobs",
 	} {
-		resources := []string{formatResource("aws_s3_bucket_versioning.a", "create", "", `"bucket":"`+test.name+`"`)}
-		if test.name == "" {
-			resources[0] = formatResource("aws_s3_bucket_versioning.a", "create", "", `"region":"r"`, unknownBucket)
-		}
-		resources = append(resources, test.buckets...)
-		for index := range resources {
-			resources[index] = nameResource(resources[index])
-		}
-		references := `["aws_s3_bucket.a"]`
-		if !strings.Contains(test.expression, "aws_s3_bucket") {
-			references = "[]"
-		}
-		text := addMembers(formatResources(resources...),
-			`"configuration":{"root_module":{"resources":[{"address":"aws_s3_bucket_versioning.a","expressions":{"bucket":{"references":`+references+`}}}]}}`)
-		plan := readSavedPlan(t, text, `resource "aws_s3_bucket_versioning" "a" { bucket = `+test.expression+" }")
+		plan := parsePlan(formatCreation(resourceType, `"name":"jobs","bucket":"jobs"`, `"arn":true`))
 		plan.Exemptions = exemptEverything
-		if exempt := plan.ListExemptResources(); (exempt[0].Address == "aws_s3_bucket_versioning.a") != test.isExempt {
-			t.Errorf("%+v: the exempt resources are %v", test, exempt)
-		}
-	}
-}
-
-func TestWriteOfABucketSettingIsExemptOnlyIfTheCreationSucceeded(t *testing.T) {
-	for _, isCreated := range []bool{true, false} {
-		plan := readSavedPlan(t, formatResources(formatResource("aws_s3_bucket.a", "create", "", `"bucket":"b"`),
-			formatResource("aws_s3_bucket_versioning.a", "create", "", `"region":"r"`, `"after_unknown":{"bucket":true}`)), `resource "aws_s3_bucket_versioning" "a" { bucket = each.value.id }`)
-		plan.Exemptions = exemptEverything
-		application, creation := require.Value(terraform.CreateApplication(t.TempDir(), plan)), newWrite("aws_s3_bucket", "", `"bucket":"b"`)
-		require.Value(application.BeginWrite(creation)).Finish(creation.Planned, isCreated)
-		if changes := applyWrite(application, newWrite("aws_s3_bucket_versioning", "", `"region":"r","bucket":"b"`)); (len(changes) == 0) != isCreated {
-			t.Errorf("changes are %q after a creation with success = %t", summarizeChanges(changes), isCreated)
+		if changes := require.Value(plan.ListChanges(nil)); len(changes) != 1 || !slices.Contains(genesis.ListAffectedNames(changes[0].Change), name) {
+			t.Errorf("the creation of %s has the changes %v, expected one that affects %s", resourceType, changes, name)
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // Terraform creates the replacement of b first, and then deletes the old b.
@@ -47,15 +46,13 @@ func TestOldNameIsNotLoggedAfterItsSecretSourceHasLeftThePlan(t *testing.T) {
 	knownbug.ExpectFailure(t, "L17", violation, "old name")
 }
 
-// Only a claimed change outdates evidence, and an attestor can depend on the absence of the queue.
-func TestExemptCreationHasAChangeThatOutdatesEvidence(t *testing.T) {
-	plan := parsePlan(formatCreation("aws_sqs_queue", `"name":"jobs"`, ""))
-	plan.Exemptions = &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"create"}, Attributes: []string{"*"}}}}
+// An attestor can depend on the absence of the topic, whose ARN the plan has as unknown.
+func TestCreationOfATopicAffectsItsARN(t *testing.T) {
 	var violation error
-	if len(require.Value(plan.ListChanges(nil))) == 0 {
-		violation = errors.New("the creation has no change")
+	if affects := getDescription(mapLastChange(formatCreation("aws_sns_topic", `"name":"alerts"`, `"arn":true`)), "affects"); !strings.Contains(affects, ":alerts") {
+		violation = errors.New("the change affects only " + affects)
 	}
-	knownbug.ExpectFailure(t, "L11", violation, "has no change")
+	knownbug.ExpectFailure(t, "V5-300", violation, "affects only")
 }
 
 func TestPublicValueThatEqualsASecretIsLogged(t *testing.T) {

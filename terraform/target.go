@@ -42,6 +42,13 @@ func (p *planMapper) observeAccounts() {
 	}
 }
 
+var moduleInstance = compileLazily(`^(module\.[^.\[]+(` + instanceKeyPattern + `)?\.)*`)
+
+// getModuleInstance returns the part of the address that names the module, with its instance keys. It is empty in the root module.
+func (r resourceIdentity) getModuleInstance() string {
+	return strings.TrimSuffix(moduleInstance().FindString(r.Address), ".")
+}
+
 // findConfiguration returns nil for a resource that the configuration no longer has.
 func (p *Plan) findConfiguration(address string) *resourceConfiguration {
 	return p.configuredResources[instanceKey().ReplaceAllString(address, "")]
