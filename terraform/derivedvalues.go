@@ -40,6 +40,8 @@ type sourceReference struct {
 	elementAttribute string
 	// isMarked is set within a call of sensitive, and for a declaration.
 	isMarked bool
+	// isSelector is set within one of the results of listSelectorRanges.
+	isSelector bool
 	// declaration is an address such as var.a, module.m.var.a or module.m.OUTPUT, or the origin of a markingCall.
 	declaration string
 }
@@ -88,8 +90,14 @@ func listSourceReferences(module, enclosing string, body hcl.Body) (references [
 		}
 		var markedRanges []hcl.Range
 		_, isNativeSyntax := argument.Expr.(hclsyntax.Expression)
+		selectorRanges := listSelectorRanges(argument.Expr)
+		isSelector := func(location hcl.Range) bool {
+			return slices.ContainsFunc(selectorRanges, func(selector hcl.Range) bool { return !isNativeSyntax || selector.ContainsOffset(location.Start.Byte) })
+		}
 		for _, call := range listMarkingCalls(argument.Expr) {
-			references = append(references, sourceReference{argument: name, innerArgument: argument.Name, isMarked: true, declaration: call.origin})
+			references = append(references, sourceReference{
+				argument: name, innerArgument: argument.Name, isMarked: true, isSelector: isSelector(call.location), declaration: call.origin,
+			})
 			if call.argument != nil && isNativeSyntax {
 				markedRanges = append(markedRanges, call.argument.Range())
 			}
@@ -109,6 +117,7 @@ func listSourceReferences(module, enclosing string, body hcl.Body) (references [
 			reference.target, reference.attribute = joinAddress(module, reference.target), getReferenceName(traversal, nameCount)
 			reference.member = findEnclosingMember(argument.Expr, traversal.SourceRange())
 			reference.isMarked = slices.ContainsFunc(markedRanges, traversal.SourceRange().Overlaps)
+			reference.isSelector = isSelector(traversal.SourceRange())
 			references = append(references, reference)
 		}
 	}
@@ -284,12 +293,16 @@ func (m *resourceMapper) isListedArgument(name string) bool {
 	return m.resource.isListed(m.after, name) || m.resource.isListed(m.before, name)
 }
 
-// checkDerivedValues returns ErrSensitiveValue if a listed argument or an instance key of the resource can derive from an unmarked copy.
+func (m *resourceMapper) isLoggedArgument(name string) bool {
+	return m.state != stateExempt && m.isListedArgument(name) && (!isUnset(m.after[name]) || !isUnset(m.before[name]))
+}
+
+// checkDerivedValues returns ErrSensitiveValue if a listed argument or an instance key of the resource can derive from an unmarked copy, or from a sensitive selector.
 // Of an exempt resource, only the instance keys enter the log.
 func (m *resourceMapper) checkDerivedValues() error {
 	copies := m.plan.getUnmarkedCopies()
-	isLogged := func(name string) bool {
-		return m.state != stateExempt && m.isListedArgument(name) && (!isUnset(m.after[name]) || !isUnset(m.before[name]))
+	if err := m.checkSelectors(); err != nil {
+		return err
 	}
 	if len(copies) == 0 {
 		return nil
@@ -297,7 +310,7 @@ func (m *resourceMapper) checkDerivedValues() error {
 	if !m.plan.hasDeclarations() {
 		mayDerive := strings.Contains(m.resource.Address, `["`)
 		for name, value := range m.after {
-			mayDerive = mayDerive || isLogged(name) && value != unknownValue && m.plan.mayConfigure(m.resource, name)
+			mayDerive = mayDerive || m.isLoggedArgument(name) && value != unknownValue && m.plan.mayConfigure(m.resource, name)
 		}
 		if !mayDerive {
 			return nil
@@ -306,7 +319,7 @@ func (m *resourceMapper) checkDerivedValues() error {
 		return fmt.Errorf("an argument can derive from %s, an unmarked copy of %s, which is %w; %s, or list the value or its origins in the root output %s",
 			copyAddress, copies[copyAddress], ErrSensitiveValue, savedPlanAdvice, publicOutput)
 	}
-	for _, logged := range m.listLoggedReferences(isLogged) {
+	for _, logged := range m.listLoggedReferences(m.isLoggedArgument) {
 		isCopy := func(r sourceReference) bool {
 			return m.plan.readsCopy(r, copies) && !m.isUnchangedDocument(logged.argument, r)
 		}

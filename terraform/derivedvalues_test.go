@@ -141,3 +141,30 @@ func TestComputedAttributeOfAResourceWithASensitiveArgumentIsADigest(t *testing.
 		}
 	}
 }
+
+// V5-301: the element of an object lacks the mark of its key.
+func TestElementThatASensitiveKeySelectsIsNotLogged(t *testing.T) {
+	text := addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"tenant-b"`, ""), "b")
+	for expression, isRefused := range map[string]bool{
+		"local.names[var.a]": true, "local.names[lower(local.key)].name": true, `{ b = "tenant-b" }[sensitive(file("key"))]`: true,
+		`try(regex("b", var.a), "tenant-b")`: true, `can(tonumber(local.key)) ? "a" : "tenant-b"`: true, `try(local.names.b, "a")`: false,
+		"local.names[var.public]": false, "local.names.b": false,
+	} {
+		const source = "locals { key = var.a }\nresource \"aws_sns_topic\" \"a\" { name = \"${local.name}\" }"
+		for _, file := range [][2]string{{"m-/a.tf", "locals { name = " + expression + " }"}, {"m-/a.tf.json", fmt.Sprintf(`{"locals":{"name":%q}}`, "${"+expression+"}")}} {
+			_, err := readSavedPlan(t, text, source, file[:]...).ListChanges(nil)
+			checkSensitiveError(t, err, isRefused, file[1])
+			require.Value(readSavedPlan(t, addMembers(text, `"output_changes":{"declog_public":{"after":["var.a","sensitive()"]}}`), source, file[:]...).ListChanges(nil))
+		}
+	}
+}
+
+// V5-301.
+func TestJSONAloneDoesNotLogAnArgumentThatCanHaveASensitiveKey(t *testing.T) {
+	for references, isRefused := range map[string]bool{`"var.a"`: true, `"local.name"`: true, `"var.public"`: false, `"aws_sqs_queue.b.name"`: false} {
+		text := strings.Replace(addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"tenant"`, ""), "b"), `"root_module":{`,
+			`"root_module":{"resources":[{"address":"aws_sns_topic.a","expressions":{"name":{"references":[`+references+`]}}}],`, 1)
+		_, err := parsePlan(text).ListChanges(nil)
+		checkSensitiveError(t, err, isRefused, references)
+	}
+}

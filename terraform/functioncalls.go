@@ -25,24 +25,36 @@ type markingCall struct {
 	origin string
 	// argument is nil except in a call of sensitive.
 	argument hclsyntax.Expression
+	location hcl.Range
 }
 
 // listMarkingCalls takes an expression in either syntax. The ranges of a result from JSON syntax are not those of the file.
-func listMarkingCalls(expression hcl.Expression) []markingCall {
-	if root, isNativeSyntax := expression.(hclsyntax.Expression); isNativeSyntax {
-		return listNativeCalls(root)
+func listMarkingCalls(expression hcl.Expression) (calls []markingCall) {
+	for _, root := range listNativeExpressions(expression) {
+		if root == nil {
+			calls = append(calls, markingCall{origin: sensitiveCallOrigin})
+		} else {
+			calls = append(calls, listNativeCalls(root)...)
+		}
 	}
-	var calls []markingCall
+	return calls
+}
+
+// listNativeExpressions returns an expression in native syntax itself, and otherwise the template of each string in it, or nil for an invalid one.
+func listNativeExpressions(expression hcl.Expression) (roots []hclsyntax.Expression) {
+	if root, isNativeSyntax := expression.(hclsyntax.Expression); isNativeSyntax {
+		return []hclsyntax.Expression{root}
+	}
 	elements, _ := hcl.ExprList(expression)
 	members, _ := hcl.ExprMap(expression)
 	for _, member := range members {
 		elements = append(elements, member.Key, member.Value)
 	}
 	for _, element := range elements {
-		calls = append(calls, listMarkingCalls(element)...)
+		roots = append(roots, listNativeExpressions(element)...)
 	}
 	if len(elements) > 0 {
-		return calls
+		return roots
 	}
 	value, _ := expression.Value(nil) // Without a context, a string stays a template.
 	if value.Type() != cty.String || !value.IsKnown() || value.IsNull() {
@@ -50,9 +62,9 @@ func listMarkingCalls(expression hcl.Expression) []markingCall {
 	}
 	template, diagnostics := hclsyntax.ParseTemplate([]byte(value.AsString()), "", hcl.InitialPos)
 	if diagnostics.HasErrors() {
-		return []markingCall{{origin: sensitiveCallOrigin}}
+		template = nil
 	}
-	return listNativeCalls(template)
+	return []hclsyntax.Expression{template}
 }
 
 func listNativeCalls(root hclsyntax.Node) (calls []markingCall) {
@@ -60,9 +72,9 @@ func listNativeCalls(root hclsyntax.Node) (calls []markingCall) {
 		if call, isCall := node.(*hclsyntax.FunctionCallExpr); isCall {
 			switch name := strings.TrimPrefix(call.Name, "core::"); {
 			case name == "sensitive" && len(call.Args) == 1:
-				calls = append(calls, markingCall{sensitiveCallOrigin, call.Args[0]})
+				calls = append(calls, markingCall{sensitiveCallOrigin, call.Args[0], call.Range()})
 			case !pureFunctions[name]:
-				calls = append(calls, markingCall{origin: name + "()"})
+				calls = append(calls, markingCall{origin: name + "()", location: call.Range()})
 			}
 		}
 		return nil

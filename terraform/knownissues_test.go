@@ -37,7 +37,7 @@ func TestRestrictionOfABucketDoesNotCoverAResourceOfAnotherProviderWithASecret(t
 	knownbug.ExpectFailure(t, "V4-55", checkRestriction(`{"password":true}`), `affects ["*"`)
 }
 
-// The plan has no trace of the remote state whose secret output named the topic.
+// The plan has no trace of the sensitive variable that named the topic, and a failed write has removed the mark from the state.
 func TestOldNameIsNotLoggedAfterItsSecretSourceHasLeftThePlan(t *testing.T) {
 	var violation error
 	if strings.Contains(formatLoggedText(readSavedPlan(t, formatResources(formatResource("aws_sns_topic.a", "delete", `"name":"contract"`, "")), "")), "contract") {

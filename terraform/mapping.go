@@ -110,6 +110,9 @@ type planMapper struct {
 	getResourceValues func() []stateResource
 	// getUnmarkedCopies caches listUnmarkedCopies.
 	getUnmarkedCopies func() map[string]string
+	// getPresentSources caches listPresentSources, and getLoggedGraph buildLoggedGraph.
+	getPresentSources func() map[string]bool
+	getLoggedGraph    func() referenceGraph
 	// providers caches listProviderBlocks.
 	providers map[string]map[providerAddress]*providerBlock
 	// stateAccounts are those of all ARNs and caller identities in the state.
@@ -170,6 +173,7 @@ func (p *Plan) readResources(digestKey []byte) (mappers []*resourceMapper) {
 		sensitiveValues: p.listSensitiveValues(),
 	}
 	shared.getResourceValues, shared.getUnmarkedCopies = sync.OnceValue(p.listResourceValues), sync.OnceValue(shared.listUnmarkedCopies)
+	shared.getPresentSources, shared.getLoggedGraph = sync.OnceValue(p.listPresentSources), sync.OnceValue(p.buildLoggedGraph)
 	shared.observeAccounts()
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned, p.listEphemeralChanges()) {
 		if mapper := shared.readResource(&resource); resource.hasEffect() {

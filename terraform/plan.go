@@ -47,6 +47,8 @@ type Plan struct {
 	hasRootModule bool
 	// configuredResources is indexed by the address without instance keys.
 	configuredResources map[string]*resourceConfiguration
+	// stateDependencies has the member depends_on of each address in the prior state.
+	stateDependencies map[string][]string
 	// sources are the configuration files. They are nil without an unencrypted saved plan.
 	sources      []string
 	declarations declarations
@@ -216,6 +218,8 @@ func parsePlan(source io.Reader, isFromSavedPlan bool) (*Plan, error) {
 	plan.configuredResources = map[string]*resourceConfiguration{}
 	document.Configuration.RootModule.indexResources("", plan.configuredResources)
 	plan.collectUnplanned(priorResources)
+	plan.stateDependencies = map[string][]string{}
+	plan.indexDependencies(gjson.GetBytes(text, "prior_state.values.root_module"))
 	if err := plan.computeDigest(text); err != nil {
 		return nil, err
 	}

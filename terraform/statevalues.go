@@ -37,7 +37,7 @@ func (p projection) hideStateValues(projected, values attributes) {
 	for name := range projected {
 		_, isBoolean := values[name].(bool)
 		isKeptRule := !p.isOld && slices.Contains(directions, name) // A group repeats the rules of other resources.
-		isKeptSecret := !p.isOld && p.hasSensitiveOldValue && (!p.plan.isConfigured(p.resource.Address, name) || p.plan.mayIgnoreChange(p.resource.Address, name))
+		isKeptSecret := !p.isOld && p.hasSensitiveOldValue && !p.isSetByBlock(name)
 		if !isBoolean && (!p.resource.isIdentifying(name) || isKeptRule || isKeptSecret) && (p.isOld || !p.isFromConfiguration(name)) {
 			projected[name] = p.digestValue(name, values[name])
 		}
@@ -51,6 +51,7 @@ func (m *resourceMapper) findOldValueOrigin() string {
 	if m.before == nil || !r.hasEffect() || r.isStateOnly() {
 		return ""
 	}
+	origin := m.findAnyCopy()
 	isReplaced := func(name string) bool {
 		if (name == "id" || name == "arn") && !m.isUpdate && m.after[name] == unknownValue && IsAWSProvider(r.ProviderName) {
 			return m.containsChangedValue(name)
@@ -59,10 +60,10 @@ func (m *resourceMapper) findOldValueOrigin() string {
 			(hasUnknown(m.after[name]) || !isSubset(m.before[name], m.after[name])) &&
 			(!m.isUpdate || m.after[name] != unknownValue || m.plan.mayConfigure(r, name))
 	}
-	if !m.hasUnexplainedIdentifier() && !slices.ContainsFunc(slices.Collect(maps.Keys(m.before)), isReplaced) {
+	if origin == "" || !m.hasUnexplainedIdentifier() && !slices.ContainsFunc(slices.Collect(maps.Keys(m.before)), isReplaced) {
 		return ""
 	}
-	return m.findAnyCopy()
+	return origin
 }
 
 // containsChangedValue reports whether the old value of identifier, which is id or arn, contains the old value of another attribute that changes.
@@ -80,26 +81,47 @@ func (m *resourceMapper) containsChangedValue(identifier string) bool {
 // Such a value can come from an import, or from any earlier configuration.
 func (m *resourceMapper) hasUnexplainedIdentifier() bool {
 	r := m.resource
-	var explained []string
-	var remaining []any
+	var identifiers []string
 	for name, value := range m.before {
 		_, isBoolean := value.(bool)
-		switch text, _ := value.(string); {
+		switch {
 		case !r.isIdentifying(name) || !r.isListed(m.before, name) || isEmpty(value) || isBoolean || locationAttributes[name] && !m.plan.mayIgnoreChange(r.Address, name):
-		case m.isSetByBlock(name) || m.hasGeneratedName(name):
-			explained = append(explained, text)
+		case m.isExplained(name):
 		case (name == "id" || name == "arn") && IsAWSProvider(r.ProviderName):
-			remaining = append(remaining, value)
+			identifiers = append(identifiers, fmt.Sprint(value))
 		default:
 			return true
 		}
 	}
-	return r.Change.Importing != nil || slices.ContainsFunc(remaining, func(identifier any) bool {
-		return !slices.ContainsFunc(explained, func(name string) bool {
-			text := "/" + fmt.Sprint(identifier)
-			return name != "" && (strings.HasSuffix(text, "/"+name) || strings.HasSuffix(text, ":"+name))
-		})
-	})
+	return r.Change.Importing != nil || slices.ContainsFunc(identifiers, m.hasUnexplainedSegment)
+}
+
+func (m *resourceMapper) isExplained(name string) bool {
+	return m.isSetByBlock(name) || m.hasGeneratedName(name)
+}
+
+// identifierPrefix matches the location in an ARN or in the URL of a queue. It captures the segment of an ARN that can be the kind of its object.
+var identifierPrefix = compileLazily(`^(?:arn(?::[^:]*){4}:(?:([A-Za-z-]+)[/:])?|https://[a-z0-9.-]+/\d{12}/)`)
+
+// hasUnexplainedSegment reports whether an AWS ID or ARN has more than its location, its kind and the values of explained attributes.
+func (m *resourceMapper) hasUnexplainedSegment(identifier string) bool {
+	splitSegments := func(text string) []string {
+		return strings.FieldsFunc(text, func(r rune) bool { return r == '/' || r == ':' })
+	}
+	var explained, unexplained []string
+	for name, value := range m.before {
+		if text, _ := value.(string); text != "" && m.isExplained(name) {
+			explained = append(explained, splitSegments(text)...)
+		} else if name != "id" && name != "arn" {
+			unexplained = append(unexplained, text)
+		}
+	}
+	if groups := identifierPrefix().FindStringSubmatch(identifier); groups != nil {
+		if identifier = identifier[len(groups[0]):]; slices.Contains(unexplained, groups[1]) {
+			identifier = groups[1] + "/" + identifier
+		}
+	}
+	return slices.ContainsFunc(splitSegments(identifier), func(segment string) bool { return !slices.Contains(explained, segment) })
 }
 
 // isSetByBlock reports whether the old value of the attribute name is the one that the resource's block sets now.
@@ -108,7 +130,9 @@ func (m *resourceMapper) isSetByBlock(name string) bool {
 	if configured := m.plan.findConfiguration(address); configured != nil && isConstantExpression(configured.Expressions[name]) {
 		return matchesValue(findValue(configured.Expressions[name], "constant_value"), m.before[name], acceptAny)
 	}
-	return m.plan.isConfigured(address, name) && !m.plan.mayIgnoreChange(address, name) && reflect.DeepEqual(m.before[name], m.after[name])
+	// Only an update can keep a value that the block leaves empty.
+	return m.plan.isConfigured(address, name) && (!m.isUpdate || m.plan.isNonEmptyArgument(m.resource, name)) &&
+		!m.plan.mayIgnoreChange(address, name) && reflect.DeepEqual(m.before[name], m.after[name])
 }
 
 // generatedSuffix matches what the AWS provider appends to the prefix of a name.
@@ -122,26 +146,29 @@ func (m *resourceMapper) hasGeneratedName(name string) bool {
 	return IsAWSProvider(m.resource.ProviderName) && hasPrefix && generatedSuffix().MatchString(suffix) && (prefix == "terraform-" || m.isSetByBlock(name+"_prefix"))
 }
 
-// checkIgnoredChanges returns ErrSensitiveValue if a rule or grant would log, as a new value, one that ignore_changes keeps from an earlier configuration.
+// checkIgnoredChanges returns ErrSensitiveValue if a rule or grant would log, as a new value, one that ignore_changes or the provider keeps from an earlier configuration.
 func (m *resourceMapper) checkIgnoredChanges() error {
 	if m.before == nil || m.after == nil || m.mapping.readEffects == nil || !m.plan.hasDeclarations() { // checkDerivedValues covers the JSON alone.
 		return nil
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.after)) {
-		if m.resource.isListed(m.after, name) && !isEmpty(m.after[name]) && m.plan.mayIgnoreChange(m.resource.Address, name) {
+		isKeptPrincipal := name == "name" && m.resource.Type == "aws_iam_role" && m.isUpdate && m.writesPolicies() && !m.isExplained(name)
+		if isKeptPrincipal || m.resource.isListed(m.after, name) && !isEmpty(m.after[name]) && m.plan.mayIgnoreChange(m.resource.Address, name) {
 			return m.checkOldValue("attribute "+name, m.findAnyCopy())
 		}
 	}
 	return nil
 }
 
-// findAnyCopy returns one of the plan's unmarked copies, or "" if it has none or publicOutput lists the resource.
+// findAnyCopy returns one of the plan's unmarked copies or the result of findAbsentSource. It returns "" if publicOutput lists the resource.
 func (m *resourceMapper) findAnyCopy() string {
-	copies := m.plan.getUnmarkedCopies()
-	if len(copies) == 0 || m.plan.isPublicOrigin(instanceKey().ReplaceAllString(m.resource.Address, "")) {
+	if m.plan.isPublicOrigin(instanceKey().ReplaceAllString(m.resource.Address, "")) {
 		return ""
 	}
-	return slices.Max(slices.Collect(maps.Keys(copies)))
+	if copies := m.plan.getUnmarkedCopies(); len(copies) > 0 {
+		return slices.Max(slices.Collect(maps.Keys(copies)))
+	}
+	return m.findAbsentSource()
 }
 
 // checkOldInstanceKeys returns ErrSensitiveValue if a string in the address of a deleted resource can have come from an unmarked copy.

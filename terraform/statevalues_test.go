@@ -103,6 +103,9 @@ func TestIdentifierOfUnknownOriginIsNotLoggedBesideAnUndeclaredRemoteOutput(t *t
 // V5-181, V5-204: an update logs an identifier only if its block gives the object that identifier now.
 func TestKeptIdentifierIsLoggedOnlyIfItsBlockSetsIt(t *testing.T) {
 	const generated, groupType = "20270110010203000400000001", "aws_cloudwatch_log_group"
+	const role = `"name":"a","id":"a","path":%q,"arn":"arn:aws:iam::1:role%[1]sa"`
+	const variables = `,"variables":{"name":{"value":"a"},"null":{"value":null},"empty":{"value":""}}`
+	const locals = "\nlocals {\nname = var.name\nnull = var.null\n}"
 	formatGroup := func(name, prefix string) string {
 		return fmt.Sprintf(`"name":%q,"id":%[1]q,"arn":"arn:aws:logs:r:1:log-group:%[1]s","name_prefix":%q`, name, prefix)
 	}
@@ -111,6 +114,18 @@ func TestKeptIdentifierIsLoggedOnlyIfItsBlockSetsIt(t *testing.T) {
 		isLogged                        bool
 	}{
 		{groupType, formatGroup("kept", ""), "name = var.name", true},
+		{groupType, formatGroup("kept", ""), "name = local.name", true},
+		{groupType, formatGroup("kept", ""), `name = "k${var.null}"`, true},
+		{groupType, formatGroup("kept", ""), "name = var.null", false},
+		{groupType, formatGroup("kept", ""), "name = var.empty", false},
+		{groupType, formatGroup("kept", ""), "name = local.null", false},
+		{groupType, formatGroup("kept", ""), `name = "${var.empty}${var.empty}"`, false},
+		{groupType, formatGroup("kept", ""), "name = var.a ? var.name : null", false},
+		{groupType, formatGroup("kept", ""), "name = try(var.a.b, null)", false},
+		{"aws_iam_role", fmt.Sprintf(role, "/kept/"), "name = var.name\npath = \"/kept/\"", true},
+		{"aws_iam_role", fmt.Sprintf(role, "/kept/"), "name = var.name\nlifecycle { ignore_changes = [path] }", false},
+		{"aws_iam_role", fmt.Sprintf(role, "/kept/"), "name = var.name\npath = var.null", false},
+		{"aws_sns_topic", `"name":"a","parent":"kept","arn":"arn:aws:sns:r:1:kept:a"`, "name = var.name", false},
 		{groupType, formatGroup("kept", ""), "name = var.name\nlifecycle { ignore_changes = [tags.a] }", true},
 		{groupType, formatGroup("kept", ""), "name = var.name\nlifecycle { ignore_changes = [name] }", false},
 		{groupType, formatGroup("kept", ""), "name = var.name\nlifecycle { ignore_changes = [\"name\"] }", false},
@@ -124,10 +139,48 @@ func TestKeptIdentifierIsLoggedOnlyIfItsBlockSetsIt(t *testing.T) {
 		{"aws_iam_role_policy", strings.Replace(formatNamedPolicy(formatExpiringGrant()), `"ci"`, `"kept"`, 1), "lifecycle { ignore_changes = [role] }", false},
 	} {
 		for public, isLogged := range map[string]bool{"": test.isLogged, test.resourceType + ".a": true} {
-			text := formatCopyPlan(test.resourceType, "update", test.values, test.values+`,"description":"a"`, formatRemoteState(public))
-			logged := formatLoggedText(readSavedPlan(t, text, fmt.Sprintf("resource %q \"a\" {\n%s\n}", test.resourceType, test.arguments)))
+			text := formatCopyPlan(test.resourceType, "update", test.values, test.values+`,"description":"a"`, formatRemoteState(public)+variables)
+			logged := formatLoggedText(readSavedPlan(t, text, fmt.Sprintf("resource %q \"a\" {\n%s\n}", test.resourceType, test.arguments)+locals))
 			if strings.Contains(logged, "kept") != isLogged {
 				t.Errorf("%+v with %q declared public logs %s", test, public, logged)
+			}
+		}
+	}
+}
+
+// V5-204.
+func TestKeptNameInAModuleIsLoggedOnlyIfItsVariableHasAValue(t *testing.T) {
+	const values = `"name":"kept","id":"kept"`
+	resource := strings.Replace(formatResource("aws_sns_topic.a", "update", values, values+`,"description":"a"`), `"aws_sns_topic.a"`, `"module.m.aws_sns_topic.a"`, 1)
+	text := addMembers(addConfiguration(formatResources(resource), "", `{"address":"module.m.aws_sns_topic.a"}`), formatRemoteState(""))
+	for arguments, isLogged := range map[string]bool{`name = "kept"`: true, "name = null": false, "": false, "name = var.other": false} {
+		plan := readSavedPlan(t, text, "module \"m\" {\n"+arguments+"\n}", "m-m/main.tf", `resource "aws_sns_topic" "a" { name = var.name }`)
+		if logged := formatLoggedText(plan); strings.Contains(logged, "kept") != isLogged {
+			t.Errorf("the arguments %q log %s", arguments, logged)
+		}
+	}
+}
+
+// V5-204: a grant has the name of its role as its principal.
+func TestGrantDoesNotLogARoleNameThatOnlyTheStateHas(t *testing.T) {
+	const role = `"name":"kept","id":"kept"`
+	policy := fmt.Sprintf(`,"inline_policy":[{"name":"a","policy":%q}]`, `{"Statement":[`+readGrant+`]}`)
+	text := formatCopyPlan("aws_iam_role", "update", role, role+policy, formatRemoteState(""))
+	checkError(t, readSavedPlan(t, text, `resource "aws_iam_role" "a" { name = var.null }`), "its old attribute name can derive")
+	require.Value(readSavedPlan(t, text, `resource "aws_iam_role" "a" { name = "ke${local.a}" }`).ListChanges(nil))
+}
+
+// L17.
+func TestOldIdentifierIsNotLoggedIfItsDependencyHasLeftThePlan(t *testing.T) {
+	for dependency, isLogged := range map[string]bool{
+		remoteState: false, "module.m.data.aws_sqs_queue.a": false, "aws_sqs_queue.removed": false, "aws_sqs_queue.kept": true, "module.m.data.aws_region.a": true,
+	} {
+		for public, isLogged := range map[string]bool{"": isLogged, "aws_sns_topic.a": true, dependency: true} {
+			text := addMembers(formatResources(formatResource("aws_sns_topic.a", "delete", `"name":"contract"`, "")), fmt.Sprintf(
+				`"output_changes":{"declog_public":{"after":[%q]}},"prior_state":{"values":{"root_module":{"resources":[
+				{"address":"aws_sns_topic.a","depends_on":[%q]},{"address":"aws_sqs_queue.kept[0]"}]}}}`, public, dependency))
+			if logged := formatLoggedText(readSavedPlan(t, text, "")); strings.Contains(logged, "contract") != isLogged {
+				t.Errorf("with the dependency %s and %q declared public, the plan logs %s", dependency, public, logged)
 			}
 		}
 	}
