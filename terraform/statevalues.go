@@ -131,8 +131,8 @@ func (m *resourceMapper) isSetByBlock(name string) bool {
 		return matchesValue(findValue(configured.Expressions[name], "constant_value"), m.before[name], acceptAny)
 	}
 	// Only an update can keep a value that the block leaves empty.
-	return m.plan.isConfigured(address, name) && (!m.isUpdate || m.plan.isNonEmptyArgument(m.resource, name)) &&
-		!m.plan.mayIgnoreChange(address, name) && reflect.DeepEqual(m.before[name], m.after[name])
+	isSet := !m.isUpdate && m.plan.isConfigured(address, name) || m.plan.isNonEmptyArgument(m.resource, name)
+	return isSet && !m.plan.mayIgnoreChange(address, name) && reflect.DeepEqual(m.before[name], m.after[name])
 }
 
 // generatedSuffix matches what the AWS provider appends to the prefix of a name.

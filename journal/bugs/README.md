@@ -13,11 +13,11 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [L4](l4-objects-without-digest.md) | Closed | objects without a digest counted as redundancy |
 | [L5](l5-reinstalled-simulation-forks.md) | Closed | a simulation that was installed again from the output of `init` had two commits at index 0 |
 | [L6](l6-handover-abandons-rationales.md) | Closed | `member handover` passed although only the departing disk had a rationale |
-| [L7](l7-tags-hidden-by-environment.md) | Open | a hold tag that the environment hid permitted a deletion |
+| [L7](l7-tags-hidden-by-environment.md) | Closed | a hold tag that the environment hid permitted a deletion |
 | [L8](l8-state-move-evades-restriction.md) | Closed | `state mv` evaded the restriction of an address |
 | [L9](l9-retry-after-eviction.md) | Closed | A keyed retry was executed again after the eviction of its key |
 | [L10](l10-retry-without-a-key.md) | Open | A retry without an idempotency key was executed again |
-| [L11](l11-exempt-change-and-evidence.md) | Open | an exempt change outdated no evidence |
+| [L11](l11-exempt-change-and-evidence.md) | Closed | an exempt change outdated no evidence |
 | [L12](l12-caller-approves-own-change.md) | Closed | A caller approved its own change |
 | [L13](l13-data-written-after-plan.md) | Closed | Data that was written after the plan was deleted without a verified backup |
 | [L14](l14-exempt-tag.md) | Closed | an exempt tag ended a change freeze, or granted access |
@@ -127,7 +127,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-77](v5-77-replica-destroyed.md) | Closed | a table's deletion destroyed its replica under a legal hold |
 | [V5-78](v5-78-unknown-value-evades-restriction.md) | Closed | an unknown value or a new object evaded a restriction |
 | [V5-79](v5-79-exempt-rule.md) | Closed | an exempt rule ignored a freeze, or opened a group to the internet |
-| [V5-80](v5-80-owner-restriction-missed.md) | Open | a freeze or lock that a data source shows was missed |
+| [V5-80](v5-80-owner-restriction-missed.md) | Closed | a freeze or lock that a data source shows was missed |
 | [V5-81](v5-81-update-logs-state-values.md) | Closed | a role's new description logged its sensitive policy |
 | [V5-82](v5-82-sensitive-call-in-other-syntax.md) | Closed | a call of `sensitive()` in another syntax was missed |
 | [V5-83](v5-83-blocked-write-removes-mark.md) | Closed | a blocked write removed a sensitivity mark |
@@ -238,7 +238,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-201](v5-201-late-pull-responses.md) | Closed | Late responses to pulls kept a slow link full |
 | [V5-202](v5-202-forced-replacement-hides-departure.md) | Closed | After a forced second replacement, `member handover` omitted an unfinished departure |
 | [V5-203](v5-203-upgrade-blocks-changes.md) | Open | After the upgrade, a change is refused if the last epoch of release 0.4 removed a validator |
-| [V5-204](v5-204-kept-name-logs-secret.md) | Open | An update logs a secret name that the block no longer configures |
+| [V5-204](v5-204-kept-name-logs-secret.md) | Closed | An update logs a secret name that the block no longer configures |
 | [V5-205](v5-205-expiry-beyond-attempt-limit.md) | Closed | an entry that no client could verify stopped every reader of the log |
 | [V5-210](v5-210-children-recovery-with-rationales.md) | Closed | a lost header could not be recovered on a log with rationales |
 | [V5-230](v5-230-late-receiver-asks-late-holders.md) | Closed | a validator with late input pulled shards from the late holders |
@@ -247,7 +247,9 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-261](v5-261-policy-variable-evades-restriction.md) | Closed | A policy variable evaded the restriction of grants |
 | [V5-262](v5-262-grant-evades-bucket-restriction.md) | Closed | A grant evaded the restriction of a bucket's name |
 | [V5-263](v5-263-forbidden-change-in-other-notation.md) | Closed | A forbidden change could be approved in another notation |
-| [V5-264](v5-264-metadata-beside-rule-change.md) | Open | A rule's change hid that of its tags from a restriction |
+| [V5-264](v5-264-metadata-beside-rule-change.md) | Closed | A rule's change hid that of its tags from a restriction |
+| [V5-300](v5-300-creation-lacks-its-arn.md) | Open | An approved creation does not outdate an attestation of the object's absence |
+| [V5-301](v5-301-selector-drops-mark.md) | Closed | A name that a secret selects was logged |
 | [V5-265](v5-265-late-claim-answer-passes.md) | Closed | a late answer to a claim passed after a withdrawal |
 | [V5-266](v5-266-no-successor-for-log-of-release-1.md) | Closed | a log of release 0.1 got no successor without data from after its upgrade |
 | [V5-267](v5-267-restart-ends-overflow-pause.md) | Closed | each restart of a paused validator grew its disk |

@@ -19,4 +19,7 @@ This does not cover a secret whose source has left the plan. That plan equals on
 **A second model checked the remainder.** The plans are equal, so only a rule for all plans avoids it: no old identifier without a declaration in `declog_public`. Each deletion would then need one, or affect a wildcard that every restriction of its service covers and that hides from operators what they approve.
 An approval does not lift that refusal, so it was not made. The expected failure is `TestOldNameIsNotLoggedAfterItsSecretSourceHasLeftThePlan`.
 
-**The argument is wrong for remote states.** A second tester saw that the deleted resource keeps `depends_on` with the removed source in `prior_state`, so the two plans differ. An absent source there could count as a copy. The argument still holds for a removed variable. The script is `terraform/removed-source-is-traceable-and-logged`.
+**The argument is wrong for remote states.** A second tester saw that the deleted resource keeps `depends_on` with the removed source in `prior_state`, so the two plans differ.
+Such an absent source now counts as a copy for that object, except a data source that returns no identifier (`TestOldIdentifierIsNotLoggedIfItsDependencyHasLeftThePlan`). Removing a data store together with a data source that it used needs `declog_public`.
+
+**Open.** A state records no dependency on a variable. If a failed write has also removed the mark, the argument above holds.

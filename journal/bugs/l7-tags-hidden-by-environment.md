@@ -14,4 +14,5 @@ Known since release 0.4; a model that tested the Terraform connector reproduced 
 
 **A second model checked that argument.** The plans are equal, but a refusal needs no difference between them. Under `gate`, each deletion that can destroy data now escalates, and says that the plan can lack a protecting tag. Only a store that must be empty commits. The test is `TestDeletionCommitsOnlyIfItDestroysNoUnseenData`.
 
-A freeze that the variable hid from a group or principal in the plan is still missed. The same refusal would avoid that, but `gate` would then commit no rule of an existing group and no grant, so it was not made. `apply` is not affected. The expected failure is `TestGateDoesNotPassARuleOfAGroupWithAHiddenFreeze`.
+A freeze that the variable hid from a group or principal in the plan was still missed. The same refusal would have let `gate` commit no rule of an existing group and no grant, so it was first not made.
+It is made now, because `declog plan --create` gives the harmless twin a way to commit: it plans in its own environment, which it checks. See [V5-80](v5-80-owner-restriction-missed.md). The tests are `TestChangeThatDependsOnExistingTagsCommitsOnlyInARefreshedPlan` and `refresh.txtar`.

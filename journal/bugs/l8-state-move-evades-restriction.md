@@ -17,3 +17,6 @@ One that is already in force blocks each update and deletion at the gate, becaus
 The tests are `TestRestrictionOfAnAddressPrefixCoversAnObjectThatLeftIt` and `exemptions.txtar`. Operators must replace these restrictions before they upgrade their pipelines.
 
 **A second model's check.** Refusing to place such a restriction is not forced by safety, and so narrows the frozen promise T10 without need. The gate's new rule is safe with one in force, at the cost of blocking every update and deletion.
+
+So these restrictions can be placed again. An object cannot leave its service, so one whose address has an AWS resource type blocks only the updates and deletions that can belong to that service. Comparing the types would be wrong, because an import can give an object another one, such as `aws_alb` for `aws_lb`.
+The tests are `TestRestrictionOfAnAddressCoversAnObjectThatLeftIt` and `exemptions.txtar`.

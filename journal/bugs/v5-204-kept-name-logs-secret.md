@@ -13,4 +13,8 @@ An AWS ID or ARN must end with such a value, or with a name that the provider ha
 
 **Cost.** Beside such a copy, a change of an object with a random ID, such as an instance or a security group, escalates with digests until `declog_public` lists the resource or the outputs.
 
-**Open.** A second tester found two more forms. A null variable counts as configured, although the provider keeps the old name. And only the last segment of an ARN is checked, so a role's secret `path` under `ignore_changes` is logged. The scripts are `terraform/null-argument-logs-secret-name` and `terraform/ignored-path-logs-secret-in-arn`.
+**Two more forms.** A second tester set the name to a null variable, which counted as configured although the provider keeps the old name. And only the last segment of an ARN was checked, so a role's secret `path` under `ignore_changes` was logged.
+
+Excluding null variables would have missed an empty string, a conditional and `try`. In an update, an argument now counts only if its expression is on a list of those that provably have a value (`nonemptyarguments.go`). Each segment of an ID or ARN, except its location and kind, must come from such an argument.
+The search for the same mistake found that a role's new inline policy logged such a name as its principal. That is an error now (`TestGrantDoesNotLogARoleNameThatOnlyTheStateHas`).
+Beside a copy, a name from a function such as `format` is now a digest in an update.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a plan has one more change, which needs its evidence.
 
-**Open.** A second tester gave a block a new description and a second CIDR. `changesMetadata` compares whole blocks, so the kept rule's new description passed. The script is `terraform/kept-cidr-changes-description-unrestricted`.
+**The first fix was incomplete.** A second tester gave a block a new description and a second CIDR. The code compared whole blocks, so the kept rule's new description passed. It now compares the descriptions of each rule that both sides have. The same test has these cases.

@@ -19,4 +19,10 @@ The first fix trusted that read too far, as a model that tested it found: the pr
 **That remainder is fixed by an escalation.** Under `gate`, a rule or grant commits only if the plan has its group, role or user itself, as a resource or a data source in the same account. One tag or a list of IDs is not enough. An IAM group has no tags, and needs nothing.
 The test is `TestGateCommitsARuleOrGrantOnlyIfThePlanShowsItsOwner`. Plans that name an owner only by a constant now escalate until they have a data source.
 
-**Open.** A second tester planned with `-target`. OpenTofu then keeps the data source's old result in `prior_state`, and `owners.go` takes it for a read of this plan, so a rule was written to a frozen group. `-refresh=false` probably does the same. The script is `terraform/targeted-plan-trusts-unread-owner`.
+**A plan that has not read the owner.** A second tester planned with `-target`. OpenTofu then keeps the data source's old result in `prior_state`, and `owners.go` takes it for a read of this plan, so a rule was written to a frozen group. `-refresh=false` does the same to a managed group.
+
+The first idea was to read the targets from the saved plan. That leaves the JSON, and `-refresh=false`, which no plan records. A second was a refresh by the gate, which would run the working directory's data sources with the credentials of the applying job.
+The default is now the opposite: no plan is trusted to have current tags, and each mapped change that depends on them escalates. `declog plan --create` runs the planning command itself, with an allowlist of options, and records that plan's digest in the workspace. Its plans commit as before, and so do all under `apply`.
+`--simulate-evidence` fabricates that record for a plan's JSON, so that the example needs no Terraform.
+
+The tests are in `refresh_test.go`, and `refresh.txtar` uses the real provider. A pipeline must adopt `--create` or `apply`, or its operators approve these changes.

@@ -30,10 +30,5 @@ var knownScripts = []knownScript{
 	{"V5-116", "scale/silent-peers-delay-snapshot-after-heal", racy},
 	{"V5-129", "calibration/team-overrides-denial-of-release-4", slow},
 	{"V5-109", "decisions/rate-limit-on-cases-fires-no-alert", slow},
-	{"V5-80", "terraform/targeted-plan-trusts-unread-owner", slow},
-	{"L17", "terraform/removed-source-is-traceable-and-logged", slow},
-	{"V5-204", "terraform/null-argument-logs-secret-name", slow},
-	{"V5-204", "terraform/ignored-path-logs-secret-in-arn", slow},
-	{"V5-264", "terraform/kept-cidr-changes-description-unrestricted", slow},
 	{"V5-85", "decisions/token-in-unescaped-latin-1-gzip-enters-log", slow},
 }
