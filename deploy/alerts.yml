@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: "Domain {{ $labels.domain }} is blocked, because the judges of lineage {{ $labels.lineage }} fail or are rate-limited"
           runbook: "docs/operations/monitoring.md#declogjudgesfailing"
+      - alert: DeclogThresholdOutOfReach
+        expr: min by (job, domain) (sum by (job, domain, stage) (declog_judge_used_margin_ratio)) > 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Domain {{ $labels.domain }} misses its threshold, because too many judges fail or are rate-limited"
+          runbook: "docs/operations/monitoring.md#declogthresholdoutofreach"
       - alert: DeclogLineageDeviating
         expr: quantile by (job, lineage) (0.5, declog_lineage_deviating) > 0
         for: 1m

@@ -57,6 +57,17 @@ tests:
       - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogJudgesFailing", alertstate="firing"})'
         eval_time: 100m
         exp_samples: [{labels: '{severity="page", domain="access", lineage="x"}', value: 1}]
+  - name: DeclogThresholdOutOfReach
+    interval: 1m
+    input_series:
+      - {series: 'declog_judge_used_margin_ratio{job="declog", instance="a", domain="access", stage="0"}', values: 2x120}
+      - {series: 'declog_judge_used_margin_ratio{job="declog", instance="a", domain="access", stage="1"}', values: 0.67x120}
+      - {series: 'declog_judge_used_margin_ratio{job="declog", instance="b", domain="access", stage="1"}', values: 0x29 0.67x90}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="DeclogThresholdOutOfReach", alertstate="firing"}[30m])', eval_time: 29m}
+      - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogThresholdOutOfReach", alertstate="firing"})'
+        eval_time: 100m
+        exp_samples: [{labels: '{severity="page", domain="access"}', value: 1}]
   - name: DeclogRedundancyLow
     interval: 1m
     input_series:

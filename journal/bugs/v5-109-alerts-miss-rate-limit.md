@@ -11,4 +11,10 @@ An alert on the age of the oldest pending proposal was rejected, because one slo
 
 **Tests.** `TestJudgeFaultStatesTheToleranceOfItsLineage`, and two cases in `deploy/alerts_test.yml`.
 
-**Cost.** Operators must load the new `alerts.yml`. **Remains.** Rate limits that are scattered over the lineages, and miss only the threshold, page only once proposals escalate. A second tester also found that a provider which limits every case but passes the probe has no fault at all, because the probe's answer resets `rateLimitedAt`. Then `status` exits with 0 too. That is open, with the script `decisions/rate-limit-on-cases-fires-no-alert`.
+**Cost.** Operators must load the new `alerts.yml`. **Two remainders.** A second tester found that a provider which limits every case but passes the probe had no fault at all, because the probe's answer reset `rateLimitedAt`. Then `status` exited with 0 too.
+A probe now ends a rate limit only if no case has been limited within its delay plus 5 s. An assessed case ends it at once. A client can therefore cause the report with a case that alone exceeds a limit on tokens, while no other case is assessed. It has no effect beyond the report.
+
+Rate limits that are scattered over the lineages, and miss only the threshold, paged only once proposals escalated. Each validator now exports the share of each stage's margin that its own fault uses, and `DeclogThresholdOutOfReach` sums them.
+The count per lineage cannot be reused for that, because weights differ and a zone stage can still commit.
+
+**Their tests.** `TestRateLimitOnCasesIsAFaultAlthoughTheProbePasses` fails without the fix. `TestUsedMarginsExceedOneExactlyIfScatteredFaultsMissTheThreshold` and a case in `deploy/alerts_test.yml` cover the new metric. The tester's script passes with and without its trigger.

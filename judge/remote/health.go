@@ -25,6 +25,8 @@ const (
 	lossDelay = 500 * time.Millisecond
 	// minRateLimitDuration is the time without an assessment after which a rate limit is reported.
 	minRateLimitDuration = 2 * time.Second
+	// caseLimitLifetime is how long after its delay a rate limit on a case counts, if no further case is sent.
+	caseLimitLifetime = 5 * time.Second
 )
 
 // health decides whether an endpoint works. Only the probe case can show a failure, because clients choose the other cases.
@@ -44,6 +46,8 @@ type health struct {
 	isConcurrent bool
 	// rateLimitedAt is the time of the first rate limit since the last assessment, or zero.
 	rateLimitedAt time.Time
+	// Until caseLimitedUntil, only the assessment of a case resets rateLimitedAt, because the small probe can pass a limit on tokens.
+	caseLimitedUntil time.Time
 	// nextReconnectAt makes the intervals between the replacements of silent connections double.
 	nextReconnectAt time.Time
 
@@ -97,9 +101,9 @@ func (e *endpoint) setFault(cause string) {
 // recordAnswer takes a response that shows the endpoint to work.
 func (e *endpoint) recordAnswer(kind resultKind) {
 	e.answeredAt, e.probeFailureCount = e.agent.getHealthTime(), 0
-	if kind != resultRateLimited {
+	if kind != resultRateLimited && !e.answeredAt.Before(e.caseLimitedUntil) {
 		e.rateLimitedAt = time.Time{}
-	} else if e.rateLimitedAt.IsZero() {
+	} else if kind == resultRateLimited && e.rateLimitedAt.IsZero() {
 		e.rateLimitedAt = e.answeredAt
 	}
 	if e.fault != nil && !e.isClosed {
@@ -118,11 +122,12 @@ func (e *endpoint) observeCall(result callResult, duration time.Duration) {
 	switch result.kind {
 	case resultAssessed:
 		e.callDuration.addSample(duration)
-		e.nextReconnectAt = time.Time{}
+		e.nextReconnectAt, e.caseLimitedUntil = time.Time{}, time.Time{}
 		e.agent.hasAssessedCase = true
 		e.recordAnswer(result.kind)
 	case resultRateLimited:
 		e.recordAnswer(result.kind)
+		e.caseLimitedUntil = e.answeredAt.Add(judge.GetRetryDelay(result.err) + caseLimitLifetime)
 	case resultCaseError, resultTimeout, resultFailed:
 		e.hasUnreportedRecovery = false
 		e.requestProbe()

@@ -91,6 +91,23 @@ func (a assessor) assessDomain(source *genesis.Domain) Domain {
 	return domain
 }
 
+// ComputeMarginShares returns, for each stage that all proposals have and whose threshold is in reach, the share of its margin
+// that is lost with the validator. The threshold is out of reach without any validators whose shares sum to more than 1.
+func (d Domain) ComputeMarginShares(log *genesis.Log, validator int) map[int]float64 {
+	if d.State != DomainActive {
+		return nil
+	}
+	rule, shares := log.FindDomain(d.Name).Rule, map[int]float64{}
+	for index, stage := range rule.ListStages(nil) {
+		usable := stage.Members.Intersect(d.usable)
+		if weight := rule.SumWeight(usable); weight >= stage.Threshold {
+			// Weights are integers, so half a unit keeps a rounded sum on the right side of 1.
+			shares[index] = float64(rule.SumWeight(usable.Intersect(validatorset.New(validator)))) / (float64(weight-stage.Threshold) + 0.5)
+		}
+	}
+	return shares
+}
+
 // findUnattestable returns an obligation whose attestors are all revoked, or nil.
 func (a assessor) findUnattestable(domain *genesis.Domain) *pb.Obligation {
 	for _, obligation := range domain.Policy.Source.GetObligations() {

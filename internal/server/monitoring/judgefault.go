@@ -2,6 +2,7 @@ package monitoring
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -19,8 +20,14 @@ func (s sink) sendJudgeFault(state governance.State, status *pb.GetStatusRespons
 		return
 	}
 	lineage := state.Log.Validators[self].GetLineage()
-	s.send("judge_failing", "Whether this validator's judge has a fault that its peers do not know of.",
-		convertBool(status.GetJudgeFault() != "" && !slices.Contains(unusableNames, status.GetValidator())), prometheus.Labels{"lineage": lineage})
+	isFailing := status.GetJudgeFault() != "" && !slices.Contains(unusableNames, status.GetValidator())
+	s.send("judge_failing", "Whether this validator's judge has a fault that its peers do not know of.", convertBool(isFailing), prometheus.Labels{"lineage": lineage})
+	for _, domain := range health.Assess(state, status).Domains {
+		for stage, share := range domain.ComputeMarginShares(state.Log, self) {
+			s.send("judge_used_margin_ratio", "The share of a stage's margin that this validator's failing judge uses. Above a sum of 1, the stage misses its threshold.",
+				share*convertBool(isFailing), prometheus.Labels{"domain": domain.Name, "stage": strconv.Itoa(stage)})
+		}
+	}
 	var faults []*pb.GetStatusResponse
 	toleranceByDomain := map[string]int{}
 	assessFaults := func() {

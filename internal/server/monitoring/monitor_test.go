@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -86,6 +87,30 @@ func TestJudgeFaultStatesTheToleranceOfItsLineage(t *testing.T) {
 		rule := log.FindDomain(metric.GetLabel()[0].GetValue()).Rule
 		if tolerance, expected := metric.GetGauge().GetValue(), 8-rule.EnforceBudgets().GetMinimum(0); tolerance != float64(expected) {
 			t.Errorf("the tolerance is %g, expected %d", tolerance, expected)
+		}
+	}
+}
+
+func TestUsedMarginsExceedOneExactlyIfScatteredFaultsMissTheThreshold(t *testing.T) {
+	log := genesistest.New(64, signing.Ed25519Verifier{}).Log
+	state, domain := governance.State{Log: log}, log.ListDomains()[0]
+	usable, sum := validatorset.NewRange(64), 0.0
+	lineages := domain.Rule.Lineages
+	for count := range 32 {
+		validator := slices.Collect(lineages[count%len(lineages)].Members.All())[count/len(lineages)]
+		usable.Remove(validator)
+		status := &pb.GetStatusResponse{Validator: log.Validators[validator].GetName(), Ready: true, JudgeFault: "rate limit"}
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) { sink(metrics).sendJudgeFault(state, status) }))
+		for _, family := range require.Value(registry.Gather()) {
+			for _, metric := range family.GetMetric() {
+				if labels := metric.GetLabel(); family.GetName() == "declog_judge_used_margin_ratio" && labels[0].GetValue() == domain.Name && labels[1].GetValue() == "0" {
+					sum += metric.GetGauge().GetValue()
+				}
+			}
+		}
+		if isMissed := domain.Rule.SumWeight(usable) < domain.Rule.Threshold; sum > 1 != isMissed {
+			t.Errorf("with %d faults, the used margin is %g, and the threshold is missed: %t", count+1, sum, isMissed)
 		}
 	}
 }
