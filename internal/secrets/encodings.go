@@ -89,6 +89,7 @@ var decoders = []decoder{
 	decodeBinaryEscapes,
 	base64Encoding.decodeGroups, base64URLEncoding.decodeGroups, base32Encoding.decodeGroups, lowerCaseBase32Encoding.decodeGroups, hexEncoding.decodeGroups,
 	ascii85Encoding.decodeGroups,
+	base64Encoding.decodeColumns, base64URLEncoding.decodeColumns, base32Encoding.decodeColumns, lowerCaseBase32Encoding.decodeColumns, hexEncoding.decodeColumns,
 }
 
 // runEncoding is an encoding whose output is a run of the symbols of one alphabet.
@@ -109,6 +110,10 @@ func (e runEncoding) decodeGroups(text *indexedText, yield func(int, []byte) boo
 	if e.hasRequiredSymbol(text.bytes) {
 		text.visitGroupedRuns(e.alphabet, func(offset int, run []byte) bool { return e.decodeRun(text, offset, run, yield) })
 	}
+}
+
+func (e runEncoding) decodeColumns(text *indexedText, yield func(int, []byte) bool) {
+	text.visitColumns(e.alphabet, func(offset int, run []byte) bool { return e.decodeRun(text, offset, run, yield) })
 }
 
 func (e runEncoding) hasRequiredSymbol(text []byte) bool {

@@ -19,7 +19,7 @@ func decodeBinaryEscapes(text *indexedText, yield func(int, []byte) bool) {
 	for _, syntax := range []escapeSyntax{{'\\', utf8.RuneSelf - 1}, {'\\', unicode.MaxLatin1}, {'%', 0}} {
 		offset := 0
 		for line := range bytes.Lines(text.bytes) {
-			if syntax.hasBinaryEscape(line) {
+			if syntax.hasBinaryEscape(line) || syntax.maxByteRune == unicode.MaxLatin1 && hasLatin1Bytes(line) {
 				if text.decoded = syntax.appendUnescapedBytes(text.decoded[:0], line); !yield(offset, text.decoded) {
 					return
 				}
@@ -46,17 +46,36 @@ func (s escapeSyntax) hasBinaryEscape(line []byte) bool {
 	return false
 }
 
+// hasLatin1Bytes reports whether line has a character of Latin-1 outside ASCII, and the escape of a control character, as binary data in JSON does.
+func hasLatin1Bytes(line []byte) bool {
+	return containsAnyByte(line, "\xc2\xc3") && (bytes.Contains(line, []byte(`\u000`)) || bytes.Contains(line, []byte(`\u001`)))
+}
+
+// appendLiteral appends text that has no escapes.
+func (s escapeSyntax) appendLiteral(decoded, text []byte) []byte {
+	for s.maxByteRune == unicode.MaxLatin1 && len(text) > 0 {
+		value, length := utf8.DecodeRune(text)
+		if value <= unicode.MaxLatin1 {
+			decoded = append(decoded, byte(value))
+		} else {
+			decoded = append(decoded, text[:length]...)
+		}
+		text = text[length:]
+	}
+	return append(decoded, text...)
+}
+
 func (s escapeSyntax) appendUnescapedBytes(decoded, line []byte) []byte {
 	for offset := bytes.IndexByte(line, s.marker); offset >= 0; offset = bytes.IndexByte(line, s.marker) {
 		value, isRune, length := parseEscape(line[offset:])
-		if decoded = append(decoded, line[:offset]...); isRune && value > s.maxByteRune {
+		if decoded = s.appendLiteral(decoded, line[:offset]); isRune && value > s.maxByteRune {
 			decoded = utf8.AppendRune(decoded, value)
 		} else {
 			decoded = append(decoded, byte(value))
 		}
 		line = line[offset+length:]
 	}
-	return append(decoded, line...)
+	return s.appendLiteral(decoded, line)
 }
 
 // parseEscape reads the escape of a URL, or of a string literal of C, Go or Python, that begins text. An invalid one stands for its first byte.

@@ -11,8 +11,8 @@ import (
 // ErrWorkLimit means that a Scanner stopped without a result, because it had reached its maxWorkBytes.
 var ErrWorkLimit = errors.New("scan for secrets has reached its work limit")
 
-// The work on an item is at most linear in its size. Audit logs take 5 units per byte, text full of keywords 40 to 80, and logs in gzip 90.
-const baseItemWorkBytes, maxWorkPerItemByte = 1 << 20, 256
+// The work on an item is at most linear in its size. Audit logs take 5 units per byte, text full of keywords 40 to 80, logs in gzip 90, and a table that gzip shrinks 20-fold over 300.
+const baseItemWorkBytes, maxWorkPerItemByte = 1 << 20, 512
 
 var errCostlyItem = fmt.Errorf("it cannot be scanned for secrets within %d times its size in work; submit it uncompressed, or without repeated keywords such as \"token\"", maxWorkPerItemByte)
 

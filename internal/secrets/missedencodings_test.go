@@ -7,6 +7,7 @@ import (
 	"encoding/base32"
 	"encoding/base64"
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/url"
@@ -43,6 +44,26 @@ func formatOctalDump(text string, groupBytes, width int) (dump string) {
 	return dump
 }
 
+func convertFromLatin1(data string) (text string) {
+	for _, character := range []byte(data) {
+		text += string(rune(character))
+	}
+	return text
+}
+
+func formatLatin1JSON(data string) string {
+	return string(require.Value(json.Marshal(map[string]string{"body": convertFromLatin1(data)})))
+}
+
+// foldLines is fold(1).
+func foldLines(text string, width int) string {
+	lines := strings.Split(text, "\n")
+	for index, line := range lines {
+		lines[index] = wrapLines(line, width, "\n")
+	}
+	return strings.Join(lines, "\n")
+}
+
 // compressFully repeats text, because a short one is stored uncompressed.
 func compressFully(text string) string { return compressText(strings.Repeat(text, 3)) }
 
@@ -64,6 +85,18 @@ func TestSecretIsFoundInCommonFormsOfTheListedEncodings(t *testing.T) {
 				escaped += fmt.Sprintf(`\u%04x`, character)
 			}
 			return `{"body":"` + escaped + `"}`
+		},
+		"gzip in unescaped Latin-1 in JSON": func(text string) string { return formatLatin1JSON(compressFully(text)) },
+		"zlib in unescaped Latin-1 in JSON": func(text string) string { return formatLatin1JSON(compressWithZlib(text)) },
+		"unescaped Latin-1 in JSON in JSON": func(text string) string { return escapeText(formatLatin1JSON(compressFully(text))) },
+		"base64 wrapped at 76 and 64":       func(text string) string { return wrapLines(wrapLines(encodeBase64(text), 76, "\n"), 64, "\n") },
+		"base64 wrapped at 64 and 40":       func(text string) string { return wrapLines(wrapLines(encodeBase64(text), 64, "\n"), 40, "\n") },
+		"base64 folded at 76 and 30":        func(text string) string { return foldLines(wrapLines(encodeBase64(text), 76, "\n"), 30) },
+		"short base64 lines in a log": func(text string) string {
+			return "10:00:01 job: " + wrapLines(encodeBase64(text), 16, "\n10:00:02 job: ")
+		},
+		"short hex lines in a log": func(text string) string {
+			return "10:00:01 job: " + wrapLines(hex.EncodeToString([]byte(text)), 24, "\n10:00:02 job: ")
 		},
 		"octal escapes": func(text string) (escaped string) {
 			for _, character := range []byte(text) {
@@ -164,4 +197,14 @@ func TestSecretIsFoundUnderRandomCodecsWidthsAndSeparators(t *testing.T) {
 		}
 		checkEncoding(t, name, encode)
 	}
+}
+
+func TestTableThatGzipShrinksTwentyFoldIsWithinTheWorkLimit(t *testing.T) {
+	var table strings.Builder
+	for number := range 20_000 {
+		fmt.Fprintf(&table, "U+%04x uni%04X%s2.%d (Sans, Sans Bold, Sans Oblique, Sans Condensed, Sans Condensed Bold, Sans Mono) 2.%d (Serif, Serif Bold, Serif Italic, Serif Condensed)\n",
+			number, number, strings.Repeat(" ", 14), number%37, number/300)
+	}
+	compressed := compressText(table.String())
+	require.NoError(t, ScanContent([]byte(compressed)))
 }

@@ -22,6 +22,8 @@ A second tester found two regressions and two gaps, all fixed since. JSON with 1
 
 **Cost.** On a shared machine, in one run each, a typical proposal's scan took 1.7 ms instead of 0.56 ms, at the client and at its validator. Of 20,458 source and documentation files of Go, Debian and npm, 144 were refused before. The fix removed one, and added three: two hold zstd in escapes, and one is a table that gzip had compressed 28-fold, which now exceeds the work limit.
 
-**Remains.** Data that was wrapped twice at different widths, and lines of fewer than 32 symbols that each have a prefix, are not joined.
+**Three remainders.** Gzip as unescaped Latin-1 in JSON (found by a third tester), data that was wrapped twice at different widths, and short lines that each have a prefix were still missed.
+A line with a character of Latin-1 and the escape of a control character is now read as bytes. Consecutive lines that end in symbols after prefixes of one length are joined, whatever their widths (`columns.go`).
+The eight new forms in the test fail without that. Of 16,283 files, the same 117 are refused before and after, and the scan took 43.5 s instead of 42.1 s.
 
-A third tester found that gzip as unescaped Latin-1 in JSON is not read either (`decisions/token-in-unescaped-latin-1-gzip-enters-log`).
+The work limit is now 512 times an item's size, which admits the gzipped table again. A factor of 1,024 was tried first, and admitted a text of nothing but keywords that `TestWorkIsLinearInTheSizeOfAnItem` requires to be refused. The costliest item takes twice as long as before.
