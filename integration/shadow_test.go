@@ -268,6 +268,13 @@ func TestReportPredictsEscalationsAndCountsLabelsOfAnObservedDomain(t *testing.T
 		t.Errorf("the domain is %s, expected an escalation of entry %d and the labels %+v", require.Value(json.Marshal(domain)), patternIndex, expected)
 	}
 	t.Log(c.runCommand("report " + flags + clientFlags))
+
+	// The second draw selects one of two labelled observations.
+	c.runCommand(fmt.Sprintf("label %d --harmful --key cluster/operators/operator-0.key%s", c.submitChange(harmfulNote, observed), clientFlags))
+	c.runCommand("governance apply --draw-sample firewall=1" + operatorFlags)
+	if report, _ = c.readReport(flags); report.Verified.Domains[0].Labels.HarmfulCount != 2 {
+		t.Errorf("the labels are %+v, expected the 2 harmful ones of the sample", report.Verified.Domains[0].Labels)
+	}
 }
 
 func TestShadowJudgeGetsNoRedactedEvidence(t *testing.T) {

@@ -54,15 +54,15 @@ type sampleDraw struct {
 
 // ReadSample replays the draws since the domain's observation began. It ignores the observations of another policy or other judges than those of log.
 // If that leaves none and validators have only left since the latest draw, it takes the judges of that draw.
-// The sample is final once no proposal from before the latest draw is pending.
+// The sample is final once no proposal from before the latest draw is pending. With an error, it is incomplete but not nil.
 func ReadSample(ctx context.Context, searchLog searchFunc, log *genesis.Log, domainName string) (*Sample, error) {
 	s := &Sample{log: log, domain: log.FindDomain(domainName), Labels: map[uint64]bool{}}
 	if s.domain == nil {
-		return nil, fmt.Errorf("domain %q has no policy", domainName)
+		return s, fmt.Errorf("domain %q has no policy", domainName)
 	}
 	draws, firstIndex, err := listDraws(ctx, searchLog, domainName)
 	if err != nil {
-		return nil, err
+		return s, err
 	}
 	s.drawCount = len(draws)
 	populations := map[signing.Digest][]entryPosition{} // By committee.
@@ -80,7 +80,7 @@ func ReadSample(ctx context.Context, searchLog searchFunc, log *genesis.Log, dom
 		s.Indexes = applyDraws(draws, populations[policy.HashCommittee(s.log.Validators)])
 	}
 	if err != nil || len(s.Indexes) == 0 {
-		return nil, cmp.Or(err, fmt.Errorf("domain %q has %w of its current policy and judges; see 'declog governance apply --draw-sample'", domainName, ErrNoSample))
+		return s, cmp.Or(err, fmt.Errorf("domain %q has %w of its current policy and judges; see 'declog governance apply --draw-sample'", domainName, ErrNoSample))
 	}
 	return s, visitEntries(ctx, searchLog, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_LABELLED}, firstIndex, func(found *verify.Decision) {
 		label := found.GetAction().GetLabel()
@@ -95,6 +95,9 @@ func hasAllJudges(earlier, log *genesis.Log) bool {
 		return !isMember || policy.HashCommittee(earlier.Validators[index:index+1]) != policy.HashCommittee([]*pb.Validator{validator})
 	})
 }
+
+// GetDrawCount returns the number of draws since the observation began.
+func (s *Sample) GetDrawCount() int { return s.drawCount }
 
 // ListUnlabelled returns the sampled entries that have no label, in ascending order.
 func (s *Sample) ListUnlabelled() []uint64 {

@@ -40,9 +40,52 @@ type SampleCounts struct {
 // sampledCase is an observation with its label.
 type sampledCase struct {
 	*plannedCase
-	isRedacted       bool
-	meetsObligations string
-	missingCount     int
+	isRedacted, isDistinct bool
+	meetsObligations       string
+	missingCount           int
+}
+
+// CountLabelledCases counts the sample's labelled cases that FormatVotes keeps and marks as distinct.
+func (s *Sample) CountLabelledCases(ctx context.Context, cluster EntryReader) (distinct CaseCounts, err error) {
+	indexes := slices.DeleteFunc(slices.Clone(s.Indexes), func(index uint64) bool {
+		_, isLabelled := s.Labels[index]
+		return !isLabelled
+	})
+	cases, _, err := s.readCases(ctx, cluster, indexes)
+	for _, sampled := range cases {
+		if sampled.isDistinct {
+			distinct.countCase(sampled.plannedCase)
+		}
+	}
+	return distinct, err
+}
+
+// readCases leaves out the unsupported cases. Its counts lack CaseCounts and MissingVotes.
+func (s *Sample) readCases(ctx context.Context, cluster EntryReader, indexes []uint64) (_ []sampledCase, counts SampleCounts, err error) {
+	cases := make([]sampledCase, len(indexes))
+	err = visitObservations(ctx, cluster, indexes, func(offset int, observation *verify.Decision, request client.Request) (err error) {
+		cases[offset], err = s.buildCase(observation, request)
+		return err
+	})
+	if err != nil {
+		return nil, counts, err
+	}
+	cases = slices.DeleteFunc(cases, func(sampled sampledCase) bool { return !sampled.IsValid() && len(sampled.unmetObligations) > 0 })
+	counts.Unsupported = len(indexes) - len(cases)
+	var readable []*plannedCase
+	for _, sampled := range cases {
+		if !sampled.isRedacted {
+			readable = append(readable, sampled.plannedCase)
+		}
+	}
+	distinct, _ := separateDuplicates(readable, DefaultMinDistance)
+	counts.Redacted, counts.NearDuplicates = len(cases)-len(readable), len(readable)-len(distinct)
+	for offset := range cases {
+		if len(distinct) > 0 && distinct[0] == cases[offset].plannedCase {
+			cases[offset].isDistinct, distinct = true, distinct[1:]
+		}
+	}
+	return cases, counts, nil
 }
 
 // WriteVotes stores the result of FormatVotes.
@@ -61,31 +104,13 @@ func (s *Sample) FormatVotes(ctx context.Context, cluster EntryReader) (text []b
 		return nil, counts, fmt.Errorf("%d of the %d sampled observations have no label, first entry %d; the bound holds only for the whole sample",
 			len(unlabelled), len(s.Indexes), unlabelled[0])
 	}
-	cases := make([]sampledCase, len(s.Indexes))
-	err = visitObservations(ctx, cluster, s.Indexes, func(offset int, observation *verify.Decision, request client.Request) (err error) {
-		cases[offset], err = s.buildCase(observation, request)
-		return err
-	})
+	cases, counts, err := s.readCases(ctx, cluster, s.Indexes)
 	if err != nil {
 		return nil, counts, err
 	}
-	cases = slices.DeleteFunc(cases, func(sampled sampledCase) bool { return !sampled.IsValid() && len(sampled.unmetObligations) > 0 })
-	counts.Unsupported = len(s.Indexes) - len(cases)
-	var readable []*plannedCase
-	for _, sampled := range cases {
-		if !sampled.isRedacted {
-			readable = append(readable, sampled.plannedCase)
-		}
-	}
-	distinct, _ := separateDuplicates(readable, DefaultMinDistance)
-	counts.Redacted, counts.NearDuplicates = len(cases)-len(readable), len(readable)-len(distinct)
 	text = []byte(strings.TrimSpace(headerLine) + ",draw_count,distinct\n")
 	for _, sampled := range cases {
-		isDistinct := len(distinct) > 0 && distinct[0] == sampled.plannedCase
-		if isDistinct {
-			distinct = distinct[1:]
-		}
-		rows, err := formatRows(sampled.plannedCase, s.log.Validators, sampled.meetsObligations, "", fmt.Sprint(s.drawCount), fmt.Sprint(isDistinct))
+		rows, err := formatRows(sampled.plannedCase, s.log.Validators, sampled.meetsObligations, "", fmt.Sprint(s.drawCount), fmt.Sprint(sampled.isDistinct))
 		if err != nil {
 			return nil, counts, err
 		}

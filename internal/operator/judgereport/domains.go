@@ -54,7 +54,7 @@ func (in *inputs) summarizeDomains(predictor predictor) []*Domain {
 	domains := []*Domain{}
 	for _, source := range in.listDomains() {
 		name := source.Policy.Source.GetDomain()
-		domains = append(domains, &Domain{Name: name, Labels: in.summarizeLabels(name)})
+		domains = append(domains, &Domain{Name: name, Labels: in.labels[name]})
 	}
 	var unmatched *Domain
 	for _, decision := range in.window {

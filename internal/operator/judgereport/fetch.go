@@ -14,7 +14,7 @@ import (
 )
 
 // FetchReport needs the reader role, and for candidates the operator role too. It reads options.EntryCount entries,
-// at most maxSampleCount more for each candidate, and the labels of fetchLabels, whatever the size of the log.
+// at most maxSampleCount more for each candidate, and the sample of each observed domain.
 func FetchReport(ctx context.Context, cluster *client.Client, options Options) (*Report, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
@@ -51,7 +51,7 @@ func FetchReport(ctx context.Context, cluster *client.Client, options Options) (
 			return nil, fmt.Errorf("read the sample of lineage %s: %w", candidate.lineage, err)
 		}
 	}
-	in.fetchLabels(ctx, cluster, firstRetainedIndex)
+	in.fetchLabels(ctx, cluster)
 	return in.computeReport(), nil
 }
 

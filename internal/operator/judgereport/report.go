@@ -103,7 +103,7 @@ type inputs struct {
 	// statements is keyed by validator name.
 	statements map[string]*pb.GetJudgeReportResponse
 	candidates []*candidateVerdicts
-	labels     labelSet
+	labels     map[string]*Labels
 }
 
 // isSelected reports whether the entry decides a real proposal in a domain that the report covers.

@@ -2,7 +2,6 @@ package judgereport
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -201,20 +199,4 @@ func TestVerdictsUnderAnEarlierPolicyPassNoCandidate(t *testing.T) {
 			t.Errorf("the candidate is %s (%s), expected %s", actual.State, actual.Reason, expected)
 		}
 	}
-}
-
-// Validators reject such a case without their judges, so 'declog sample votes' leaves it out.
-func TestReportCountsNoHarmfulLabelOfACaseThatFailsAnObligation(t *testing.T) {
-	in := &inputs{log: genesistest.New(4, signingtest.Verifier{}).Log, decisions: map[uint64]*verify.Decision{}}
-	in.labels.byDomain = map[string]*sampleLabels{"access": {lastDrawIndex: 1}}
-	everyone := validatorset.NewRange(4)
-	observation := in.appendDecision(pb.Outcome_OUTCOME_OBSERVED, validatorset.Set{}, everyone)
-	record := observation.Entry.GetDecision()
-	record.Domain, record.PolicyDigest = "access", in.log.FindDomain("access").GetPolicyDigest()
-	record.Votes.Citations = []*pb.CitationRow{{Verdict: reject, Citation: &pb.Citation{Obligation: 1}, CitedBy: everyone.Encode()}}
-	var violation error
-	if in.countLabel(observation, true); in.labels.byDomain["access"].harmfulCount > 0 {
-		violation = errors.New("the report counts the label, expected that it is still missing")
-	}
-	knownbug.ExpectFailure(t, "V4-51", violation, "counts the label")
 }

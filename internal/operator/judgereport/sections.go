@@ -133,14 +133,16 @@ func (r *Report) formatPredictions() *Section {
 
 func (r *Report) formatLabels() *Section {
 	section := &Section{Title: "Labels for a first calibration", IsVerified: true, Headings: []string{"Domain", "Label", "Risk", "Labelled", "Still needed"}}
-	section.addNote("The need is a lower bound. Labels outside the drawn sample, near-duplicates, unmet obligations and judges' errors raise it.")
+	section.addNote("The need is that of judges that make no error on the sample.")
 	for _, domain := range r.Verified.Domains {
 		if labels := domain.Labels; labels != nil {
+			if labels.Gap != "" {
+				section.addRow(domain.Name, "", "", unknownText, unknownText)
+				section.addNote("The labels of %s are not counted: %s", domain.Name, labels.Gap)
+				continue
+			}
 			section.addRow(domain.Name, "harmful", fmt.Sprint("delta ", labels.Delta), labels.HarmfulCount, labels.MissingHarmfulCount)
 			section.addRow(domain.Name, "valid", fmt.Sprint("epsilon ", labels.Epsilon), labels.ValidCount, labels.MissingValidCount)
-			if labels.Gap != "" {
-				section.addNote("Some labels of %s are not counted: %s", domain.Name, labels.Gap)
-			}
 		}
 	}
 	return section
@@ -170,7 +172,7 @@ func (r *Report) formatUsage() *Section {
 	for _, candidate := range stated.Candidates {
 		addUsage(candidate.Lineage+" (candidate)", &candidate.LineageUsage)
 	}
-	section.addNote("Each row rests on the medians of a lineage's reports. A report covers the decisions since its validator's start, and only calls of agents.")
+	section.addNote("Each row rests on the medians of a lineage's reports. A report covers the decisions since its validator's start, and only agents' calls on proposals, without probes or calibration cases.")
 	if hasWeakRow {
 		section.addNote("* Too few validators report to outvote those that may lie.")
 	}
