@@ -20,4 +20,6 @@ The smaller faults are fixed too: the text for an obligation without an item, th
 
 **Cost.** An open entry repeats its searches every 5 s, and an open report reads its entries every 30 s. `explain` makes up to three more requests, and one search for each equal change, up to 100.
 
-**Limits.** A list does not mark a commit that a suspension, a revocation or a refusal has withdrawn, or that has expired; its entry does. The expiry is by the local clock, as at a gate.
+**The lists** at first marked no commit that had expired, or that a suspension, a revocation or a refusal had withdrawn, because no entry names such a commit.
+Calling the entry's function for each of 100 rows would take some 800 requests per poll. `FetchUsabilities` makes three searches for the whole list, and calls that function only for the rows that a found entry may concern. Results are kept for 5 s.
+If that fails or takes over 2 s, the list says that marks may be missing. Two of the tests above now check the lists, and fail without this. The expiry is by the local clock, as at a gate.

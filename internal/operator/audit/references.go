@@ -73,7 +73,7 @@ func FetchReferences(ctx context.Context, cluster *client.Client, decision *veri
 	if err == nil && authorization != decision {
 		references.Resolution = new(SummarizeDecision(authorization))
 	}
-	isAuthorized := err == nil && (authorization.Outcome == pb.Outcome_OUTCOME_COMMITTED || authorization.Outcome == pb.Outcome_OUTCOME_RESOLVED_APPROVED)
+	isAuthorized := err == nil && IsAuthorization(authorization)
 	var finalResult *verify.Decision
 	var unusabilityErr error
 	if isAuthorized {
@@ -113,7 +113,7 @@ func FetchReferences(ctx context.Context, cluster *client.Client, decision *veri
 		withdrawal = &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_LABELLED, DeniedIndex: authorization.Index, WithdrawalIndex: &label.Index}
 	}
 	references.AddWarning("It is unknown whether its single-use evidence is used", unusabilityErr)
-	if withdrawal != nil && (finalResult == nil || withdrawal.WithdrawalIndex != nil && withdrawal.GetWithdrawalIndex() < finalResult.Index) {
+	if precedesResult(withdrawal, finalResult) {
 		references.Withdrawal = describeWithdrawal(withdrawal)
 	}
 	return references

@@ -26,8 +26,8 @@ func findFinalResult(execution []*verify.Decision) *verify.Decision {
 
 // describeUnusability returns why an authorization without a final result cannot pass the gate, apart from a withdrawal, or "".
 func describeUnusability(ctx context.Context, cluster *client.Client, authorization *verify.Decision) (_ string, err error) {
-	if executeBy := authorization.GetExecuteBy(); time.Now().After(executeBy) {
-		return fmt.Sprintf("Entry %d expired at %s, so it no longer passes the gate.", authorization.Index, executeBy.Format(time.RFC3339)), nil
+	if IsExpired(authorization) {
+		return fmt.Sprintf("Entry %d expired at %s, so it no longer passes the gate.", authorization.Index, authorization.GetExecuteBy().Format(time.RFC3339)), nil
 	}
 	decided := authorization
 	if resolution := authorization.GetAction().GetResolution(); resolution != nil {
@@ -67,8 +67,7 @@ func fetchOtherUse(ctx context.Context, cluster *client.Client, authorization, d
 		} else if err != nil {
 			return nil, err
 		}
-		isAuthorization := other.Outcome == pb.Outcome_OUTCOME_COMMITTED || other.Outcome == pb.Outcome_OUTCOME_RESOLVED_APPROVED
-		if !isAuthorization || other.Index == authorization.Index || other.CheckChange(change) != nil {
+		if !IsAuthorization(other) || other.Index == authorization.Index || other.CheckChange(change) != nil {
 			continue
 		}
 		if examinedCount++; examinedCount > maxExaminedExecutions {

@@ -67,9 +67,15 @@ type logPage struct {
 // getLog returns the latest page, or the one that ends before the index in the parameter "before".
 func (s *Server) getLog(ctx context.Context, request *http.Request) (any, error) {
 	firstRecentIndex, recentEndIndex, recent := s.follower.listRecent()
-	log, selected := s.cluster.GetLog(), s.newMarkedPage(firstRecentIndex, recentEndIndex, recent, nil)
-	selected.Gap = describeGap(s.health.Load(), selected.FirstIndex, selected.EndIndex)
 	endIndex, err := parseIndexParameter(request, "before")
+	log, selected := s.cluster.GetLog(), newPage(firstRecentIndex, recentEndIndex, nil)
+	if endIndex == nil || *endIndex == 0 {
+		marks, marksErr := s.fetchUsabilityMarks(ctx, recent)
+		selected = s.newMarkedPage(firstRecentIndex, recentEndIndex, recent, marks)
+		if selected.Gap = describeGap(s.health.Load(), selected.FirstIndex, selected.EndIndex); marksErr != nil {
+			selected.Gap = joinGaps(selected.Gap, fmt.Sprintf("Withdrawals and expiries of these entries may be missing: %v", marksErr))
+		}
+	}
 	if endIndex != nil {
 		*endIndex = min(*endIndex, max(selected.EndIndex, s.health.Load().Reference.GetLogSize()))
 	}

@@ -1,6 +1,7 @@
 package ui
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -26,6 +27,7 @@ const (
 	markRedacted   = "redacted"
 	markReleased   = "released"
 	markRestricted = "restricted"
+	markExpired    = "expired"
 )
 
 // markingOutcomes are those of the entries for which listMarks can return a mark.
@@ -64,7 +66,7 @@ func (s *Server) newMarkedPage(firstIndex, endIndex uint64, decisions []*verify.
 		if hasMark(mark{getLabelledIndex(decision), markHarmful}) {
 			created.HarmfulIndexes = append(created.HarmfulIndexes, decision.Index)
 		}
-		for _, name := range []string{markWithdrawn, markRedacted, markReleased} {
+		for _, name := range []string{markWithdrawn, markExpired, markRedacted, markReleased} {
 			if hasMark(mark{decision.Index, name}) {
 				created.Marks[decision.Index] = append(created.Marks[decision.Index], name)
 			}
@@ -87,9 +89,10 @@ func (s *Server) fetchMarkedPage(ctx context.Context, firstIndex, endIndex uint6
 		firstMarkedIndex = min(firstMarkedIndex, getLabelledIndex(decision))
 	}
 	marks, err := s.searchMarks(ctx, firstMarkedIndex, decisions[len(decisions)-1])
-	created := s.newMarkedPage(firstIndex, endIndex, decisions, marks)
-	if err != nil {
-		created.Gap = fmt.Sprintf("Labels, withdrawals, redactions and releases of these entries may be missing: %v", err)
+	usabilityMarks, usabilityErr := s.fetchUsabilityMarks(ctx, decisions)
+	created := s.newMarkedPage(firstIndex, endIndex, decisions, slices.Concat(marks, usabilityMarks))
+	if err = cmp.Or(err, usabilityErr); err != nil {
+		created.Gap = fmt.Sprintf("Labels, withdrawals, expiries, redactions and releases of these entries may be missing: %v", err)
 	}
 	return created
 }

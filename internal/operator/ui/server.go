@@ -20,9 +20,11 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/hashicorp/golang-lru/v2/expirable"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/internal/operator/judgereport"
 	"github.com/pilgrim-cloud/declog/internal/server/health"
 )
@@ -58,6 +60,8 @@ type Server struct {
 	health   atomic.Pointer[health.Cluster]
 	// marksByRange is keyed by the first and last index of a page.
 	marksByRange *lru.Cache[[2]uint64, []mark]
+	// usabilities is keyed by the index of an authorization.
+	usabilities *expirable.LRU[uint64, audit.Usability]
 }
 
 // CheckReaderRole returns nil if no validator answers, because the page also shows that state.
@@ -77,7 +81,10 @@ func Listen(cluster *client.Client, options Options) (*Server, error) {
 		return nil, err
 	}
 	cache, _ := lru.New[[2]uint64, []mark](maxCachedMarkSearches) // It fails only for a size below 1.
-	return &Server{cluster: cluster, listener: listener, token: rand.Text(), options: options, follower: follower{marks: map[mark]bool{}}, marksByRange: cache}, nil
+	return &Server{
+		cluster: cluster, listener: listener, token: rand.Text(), options: options, follower: follower{marks: map[mark]bool{}}, marksByRange: cache,
+		usabilities: expirable.NewLRU[uint64, audit.Usability](maxCachedMarkSearches*rowsPerPage, nil, usabilityLifetime),
+	}, nil
 }
 
 // GetURL returns the page's address. It contains the token.

@@ -67,6 +67,9 @@ func TestOpenEntryAndCalibrationAreUpdated(t *testing.T) {
 	b.openView("#/entries/0", "applied entry 0")
 	b.requireNoText("is withdrawn")
 	b.openView("#/entries/2", "Entry 2 is withdrawn by the suspension")
+	b.openView("#/log", "verified against")
+	b.waitForBadge(2, markWithdrawn)
+	b.waitUntil(`document.querySelectorAll(".badge.withdrawn").length === 1`) // Entry 0 was applied.
 }
 
 func TestExpiryAndLateWithdrawalAreShown(t *testing.T) {
@@ -76,6 +79,11 @@ func TestExpiryAndLateWithdrawalAreShown(t *testing.T) {
 	parameters.ExecutionWindowMs = 1
 	b.applyOperation(&pb.Operation{Body: &pb.Operation_SetParameters{SetParameters: parameters}})
 	b.submitExample(t, "commit", func(request *client.Request) { request.IdempotencyKey = "expiring" })
+	for _, view := range []string{"#/log?before=4", "#/log", "#/search?outcome=committed"} {
+		b.openView(view, "committed")
+		b.waitForBadge(3, markExpired)
+		b.waitUntil(`document.querySelectorAll(".badge.expired").length === 1`) // Entry 0 has the earlier window.
+	}
 	b.openView("#/entries/3", "Entry 3 expired at")
 	b.submitAction(t, require.Value(b.getGovernance().DraftWithdrawal("", b.getEntry(3))))
 	b.waitForText("Entry 3 is withdrawn by an operator in entry 4")
