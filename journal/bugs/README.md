@@ -44,6 +44,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V4-36](v4-36-member-of-local-value.md) | Open | A public value counted as a secret |
 | [V4-37](v4-37-sibling-of-restricted-object.md) | Closed | One segment of a restricted name blocked a resource |
 | [V4-50](v4-50-votes-differ-from-sample.md) | Closed | `apply --votes` accepted a file that differed from the logged sample |
+| [V4-51](v4-51-report-counts-other-labels.md) | Closed | the report counted labels that a calibration leaves out |
 | [V4-54](v4-54-observed-call-executed-again.md) | Closed | An observed call was executed again |
 | [V4-60](v4-60-second-history-is-not-reported.md) | Closed | a proven second history kept committing |
 | [V4-62](v4-62-unrelated-suspension.md) | Closed | a denial named an unrelated suspension |
@@ -132,7 +133,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-82](v5-82-sensitive-call-in-other-syntax.md) | Closed | a call of `sensitive()` in another syntax was missed |
 | [V5-83](v5-83-blocked-write-removes-mark.md) | Closed | a blocked write removed a sensitivity mark |
 | [V5-84](v5-84-untrusted-provider-runs.md) | Closed | an untrusted provider ran before it was refused |
-| [V5-85](v5-85-listed-encodings-enter-log.md) | Open | the secret scan missed credentials in encodings that it claimed to read |
+| [V5-85](v5-85-listed-encodings-enter-log.md) | Closed | the secret scan missed credentials in encodings that it claimed to read |
 | [V5-86](v5-86-apply-records-wrong-result.md) | Closed | `apply` recorded a failed write as applied, and an applied one as failed |
 | [V5-87](v5-87-ordinary-resource-cannot-escalate.md) | Open | Ordinary resources ended with an error, so nobody could approve them |
 | [V5-88](v5-88-javascript-claims-after-epoch-1.md) | Closed | the JavaScript gate refused its granted claim after the first epoch |
@@ -149,14 +150,14 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-99](v5-99-status-passes-while-nothing-commits.md) | Closed | `status` exited with 0 while nothing could commit |
 | [V5-100](v5-100-recount-with-export-misses-commits.md) | Closed | with an export, `recount` missed commits of release 0.1 |
 | [V5-101](v5-101-rationales-of-slow-judges.md) | Closed | archived rationales of slow judges were unreadable |
-| [V5-102](v5-102-page-shows-stale-or-false-states.md) | Open | The web page showed stale or false states |
+| [V5-102](v5-102-page-shows-stale-or-false-states.md) | Closed | The web page showed stale or false states |
 | [V5-103](v5-103-sample-of-deleted-range.md) | Closed | `audit --sample` reported failures of entries that do not exist |
 | [V5-104](v5-104-preflight-passes-unusable-host.md) | Closed | `preflight` passed a host that cannot work |
 | [V5-105](v5-105-proposal-file-drops-caller.md) | Closed | a proposal file dropped `Caller` |
 | [V5-106](v5-106-record-fails-on-release-2.md) | Closed | on validators of release 0.2, the gate passed but `record` failed |
 | [V5-107](v5-107-removal-limit.md) | Closed | a change removed more validators than the manual permitted |
 | [V5-108](v5-108-s3-error-under-status-200.md) | Closed | an S3 error under status 200 counted as an empty listing |
-| [V5-109](v5-109-alerts-miss-rate-limit.md) | Open | no alert for a rate limit, and an alert with an earlier state |
+| [V5-109](v5-109-alerts-miss-rate-limit.md) | Closed | no alert for a rate limit, and an alert with an earlier state |
 | [V5-110](v5-110-escalation-not-announced-or-listed.md) | Closed | An open escalation was never announced, or not listed |
 | [V5-111](v5-111-ordinary-files-refused.md) | Closed | ordinary files were refused without their cause |
 | [V5-112](v5-112-lookups-stop-commits.md) | Closed | one client's lookups stopped all commits |
