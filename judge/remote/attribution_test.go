@@ -355,3 +355,21 @@ func TestCaseErrorOccupiesNoSlotDuringItsConfirmation(t *testing.T) {
 		t.Errorf("the vote is {%v} and the concurrency %d, expected the abstention for an error and 2", vote, getConcurrency())
 	}
 }
+
+func answerUnusably(context.Context, *justification.Case) (judge.Judgment, error) {
+	return newFailureJudgment("v1", pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED), nil
+}
+
+func TestUnusableAnswersToProbesAreNoFailureWhileCasesAreAssessed(t *testing.T) {
+	t.Parallel()
+	mock := startMockEndpoint(t)
+	c, options := buildLiveCase(t)
+	router := newProbedRouter(t, options, mock.Config)
+	require.Value(router.Judge(t.Context(), c))
+	mock.judgeProbe.Store(new(judgeFunc(answerUnusably)))
+	for range maxProbeFailures + 1 {
+		if judgment, err := router.JudgeProbe(t.Context(), c); err != nil || judge.IsFailureReason(judgment.Vote.GetAbstentionReason()) {
+			t.Fatalf("the probe gives {%v} and the error %v, expected an answer", judgment.Vote, err)
+		}
+	}
+}

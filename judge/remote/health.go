@@ -44,6 +44,8 @@ type health struct {
 	callDuration            peakDuration
 	// isConcurrent is set once the agent has stated resumable, or has answered a request while an earlier call was in progress.
 	isConcurrent bool
+	// isLatestCaseAssessed makes an unusable answer to the probe case pass.
+	isLatestCaseAssessed bool
 	// rateLimitedAt is the time of the first rate limit since the last assessment, or zero.
 	rateLimitedAt time.Time
 	// Until caseLimitedUntil, only the assessment of a case resets rateLimitedAt, because the small probe can pass a limit on tokens.
@@ -123,13 +125,13 @@ func (e *endpoint) observeCall(result callResult, duration time.Duration) {
 	case resultAssessed:
 		e.callDuration.addSample(duration)
 		e.nextReconnectAt, e.caseLimitedUntil = time.Time{}, time.Time{}
-		e.agent.hasAssessedCase = true
+		e.agent.hasAssessedCase, e.isLatestCaseAssessed = true, true
 		e.recordAnswer(result.kind)
 	case resultRateLimited:
 		e.recordAnswer(result.kind)
 		e.caseLimitedUntil = e.answeredAt.Add(judge.GetRetryDelay(result.err) + caseLimitLifetime)
 	case resultCaseError, resultTimeout, resultFailed:
-		e.hasUnreportedRecovery = false
+		e.hasUnreportedRecovery, e.isLatestCaseAssessed = false, false
 		e.requestProbe()
 	}
 }
@@ -305,7 +307,7 @@ func (e *endpoint) startDueProbe(now time.Time) {
 
 func (e *endpoint) observeProbe(startedAt, now time.Time, result callResult) {
 	switch {
-	case result.isUnusableAnswer() && e.agent.hasUsableProbeAnswer:
+	case result.isUnusableAnswer() && e.agent.hasUsableProbeAnswer && !e.isLatestCaseAssessed:
 		result = e.newCaseError()
 	case result.isUnusableAnswer(): // The model may answer only the probe in this way.
 		result.kind = resultAssessed

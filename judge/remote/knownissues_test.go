@@ -43,3 +43,15 @@ func TestFourOutagesDuringOneCaseEndInAVerdict(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "V5-164", violation, "VERDICT_ABSTAIN")
 }
+
+func TestModelThatIsDegenerateAtTheStartFailsAsAProvider(t *testing.T) {
+	t.Parallel()
+	mock := startMockEndpoint(t)
+	mock.setBehavior(answerUnusably)
+	c, options := buildLiveCase(t)
+	var violation error
+	if judgment, err := newProbedRouter(t, options, mock.Config).Judge(t.Context(), c); err == nil {
+		violation = fmt.Errorf("the final vote is %v", judgment.Vote.GetAbstentionReason())
+	}
+	knownbug.ExpectFailure(t, "V5-30", violation, "JUSTIFICATION_FAILED")
+}
