@@ -29,6 +29,4 @@ var knownScripts = []knownScript{
 	{"V5-116", "scale/restarted-validator-waits-for-dead-peers", racy},
 	{"V5-116", "scale/silent-peers-delay-snapshot-after-heal", racy},
 	{"V5-129", "calibration/team-overrides-denial-of-release-4", slow},
-	{"V5-109", "decisions/rate-limit-on-cases-fires-no-alert", slow},
-	{"V5-85", "decisions/token-in-unescaped-latin-1-gzip-enters-log", slow},
 }
