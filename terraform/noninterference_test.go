@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/terraform"
 )
 
 // These are the parts of a generated configuration. SECRET stands for the value that differs between the two plans.
@@ -37,13 +38,15 @@ var (
 )
 
 const (
-	logGroupState = `"id":"SECRET","name":"SECRET","region":"eu-west-1","arn":"arn:aws:logs:eu-west-1:111122223333:log-group:SECRET"`
-	secretSources = `
+	logGroupState  = `"id":"SECRET","name":"SECRET","region":"eu-west-1","arn":"arn:aws:logs:eu-west-1:111122223333:log-group:SECRET"`
+	awsRequirement = `
 terraform {
   required_providers {
     aws = { source = "registry.terraform.io/hashicorp/aws" }
   }
 }
+`
+	secretSources = awsRequirement + `
 variable "secret" { sensitive = true }
 locals { settings = { secret = var.secret } }
 data "terraform_remote_state" "core" {
@@ -53,12 +56,25 @@ data "terraform_remote_state" "core" {
 `
 )
 
-// generateSecretFiles returns the files of a configuration with resourceCount resources.
+// unmarkedSinks follow the generated resources. OpenTofu marks none of their names, although each depends on the secret.
+var unmarkedSinks = []struct{ resourceType, arguments, state string }{
+	{"aws_sns_topic", `name = { k7qz-m9xw-vbt8 = "first", r4np-s2yj-hgl6 = "second" }[var.secret]`, ""},
+	{"aws_sns_topic", `name = [for key in [var.secret] : { k7qz-m9xw-vbt8 = "first", r4np-s2yj-hgl6 = "second" }[key]][0]`, ""},
+	{"aws_sns_topic", `name = can(regex("^k", var.secret)) ? "first" : "second"`, ""},
+	{"aws_sns_topic", `name = try(regex("^k", local.settings.secret), "second")`, ""},
+	{"aws_cloudwatch_log_group", "name = true ? null : \"a\"\nretention_in_days = 30", logGroupState},
+	{"aws_cloudwatch_log_group", "name = one([])\nretention_in_days = 30", logGroupState},
+}
+
+// generateSecretFiles returns the files of a configuration with resourceCount resources, and unmarkedSinks.
 func generateSecretFiles(resourceCount int) map[string]string {
 	random, source := rand.New(rand.NewPCG(1, 2)), secretSources
 	var instances []string
-	for index := range resourceCount {
+	for index := range resourceCount + len(unmarkedSinks) {
 		value, sink := secretOrigins[random.IntN(len(secretOrigins))], secretSinks[index%len(secretSinks)]
+		if index >= resourceCount {
+			sink = unmarkedSinks[index-resourceCount]
+		}
 		for range random.IntN(3) {
 			value = fmt.Sprintf(secretTransformations[random.IntN(len(secretTransformations))], value)
 		}
@@ -75,7 +91,19 @@ func generateSecretFiles(resourceCount int) map[string]string {
 	}
 }
 
-// An error ends the mapping of a plan, so each resource of OpenTofu's plan is mapped in a plan without the other changes.
+// createSingleChangePlans returns a plan for each change in OpenTofu's plan of directory, in the order of their addresses, because an error ends the mapping of a plan.
+func createSingleChangePlans(t *testing.T, directory string) (plans []*terraform.Plan) {
+	_, text := createPlan(t, directory)
+	var document object
+	require.NoError(t, json.Unmarshal(text, &document))
+	members := map[string]string{"tfconfig/m-/main.tf": string(require.Value(os.ReadFile(filepath.Join(directory, "main.tf")))), "tfconfig/m-/provider.tf": providerConfiguration}
+	for _, change := range document["resource_changes"].([]any) {
+		document["resource_changes"] = []any{change}
+		plans = append(plans, require.Value(createArchive(t, string(require.Value(json.Marshal(document))), members).ReadPlan(t.Context())))
+	}
+	return plans
+}
+
 func TestOpenTofuPlansThatDifferOnlyInASecretLogTheSameChanges(t *testing.T) {
 	t.Parallel()
 	const resourceCount = 66
@@ -85,13 +113,7 @@ func TestOpenTofuPlansThatDifferOnlyInASecretLogTheSameChanges(t *testing.T) {
 		for name, content := range files {
 			require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(strings.ReplaceAll(content, "SECRET", secret)), 0o600))
 		}
-		_, text := createPlan(t, directory)
-		var document object
-		require.NoError(t, json.Unmarshal(text, &document))
-		for _, change := range document["resource_changes"].([]any) {
-			document["resource_changes"] = []any{change}
-			archive := createArchive(t, string(require.Value(json.Marshal(document))), map[string]string{"tfconfig/m-/main.tf": files["main.tf"], "tfconfig/m-/provider.tf": providerConfiguration})
-			plan := require.Value(archive.ReadPlan(t.Context()))
+		for _, plan := range createSingleChangePlans(t, directory) {
 			plan.ReferenceTime = referenceTime
 			texts = append(texts, formatLoggedText(plan))
 		}
@@ -99,7 +121,7 @@ func TestOpenTofuPlansThatDifferOnlyInASecretLogTheSameChanges(t *testing.T) {
 	}
 	first, second := listLoggedTexts("k7qz-m9xw-vbt8"), listLoggedTexts("r4np-s2yj-hgl6")
 	submittedCount := 0
-	for index := range resourceCount {
+	for index := range resourceCount + len(unmarkedSinks) {
 		if !strings.HasPrefix(first[index], "<nil>") && !strings.HasPrefix(second[index], "<nil>") { // After an error, nothing is logged.
 			continue
 		}

@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"maps"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
@@ -20,7 +21,6 @@ import (
 // TestApplyScripts runs OpenTofu and the AWS provider, which is in the directory plugins beside the bin directory of tofu.
 // Each script has its own log and its own mock of AWS.
 func TestApplyScripts(t *testing.T) {
-	pluginDirectory := filepath.Join(filepath.Dir(require.Value(exec.LookPath("tofu"))), "..", "plugins")
 	paths, err := filepath.Glob("testdata/opentofu/apply/*.txtar")
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found the scripts %q with error %v", paths, err)
@@ -29,18 +29,24 @@ func TestApplyScripts(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
 			mock := &mockAWS{objects: map[string]string{}}
-			server := httptest.NewServer(mock)
-			t.Cleanup(server.Close)
-			setUpCluster := startErrorFreeCluster(t)
-			testscript.Run(t, testscript.Params{Files: []string{path}, Cmds: mock.listCommands(), RequireExplicitExec: true, Setup: func(env *testscript.Env) error {
-				// S3 Control prefixes the endpoint's host with the account, so the mock is also the HTTP proxy.
-				env.Vars = append(env.Vars, "HOME="+env.WorkDir, "PLUGINS="+pluginDirectory, "TF_CLI_ARGS=-no-color", "AWS_ENDPOINT_URL="+server.URL,
-					"HTTP_PROXY="+server.URL, "AWS_EC2_METADATA_DISABLED=true", "AWS_ACCESS_KEY_ID=111122223333", "AWS_SECRET_ACCESS_KEY=example")
-				require.NoError(t, os.CopyFS(env.WorkDir, os.DirFS("testdata/opentofu/apply/common")))
-				return setUpCluster(env)
-			}})
+			runApplyScript(t, path, mock, mock.listCommands())
 		})
 	}
+}
+
+// runApplyScript runs the script at path with a new log, and with handler as AWS.
+func runApplyScript(t *testing.T, path string, handler http.Handler, commands map[string]func(*testscript.TestScript, bool, []string)) {
+	pluginDirectory := filepath.Join(filepath.Dir(require.Value(exec.LookPath("tofu"))), "..", "plugins")
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	setUpCluster := startErrorFreeCluster(t)
+	testscript.Run(t, testscript.Params{Files: []string{path}, Cmds: commands, RequireExplicitExec: true, Setup: func(env *testscript.Env) error {
+		// S3 Control prefixes the endpoint's host with the account, so the mock is also the HTTP proxy.
+		env.Vars = append(env.Vars, "HOME="+env.WorkDir, "PLUGINS="+pluginDirectory, "TF_CLI_ARGS=-no-color", "AWS_ENDPOINT_URL="+server.URL,
+			"HTTP_PROXY="+server.URL, "AWS_EC2_METADATA_DISABLED=true", "AWS_ACCESS_KEY_ID=111122223333", "AWS_SECRET_ACCESS_KEY=example")
+		require.NoError(t, os.CopyFS(env.WorkDir, os.DirFS("testdata/opentofu/apply/common")))
+		return setUpCluster(env)
+	}})
 }
 
 func (m *mockAWS) listCommands() map[string]func(*testscript.TestScript, bool, []string) {
