@@ -9,8 +9,8 @@ import (
 
 // A state keeps the dependencies with which each object was last written. One that the plan lacks can have been an unmarked copy.
 
-// harmlessSource matches the address of a data source that returns no identifier of an object.
-var harmlessSource = compileLazily(`(^|\.)data\.aws_(availability_zones|caller_identity|iam_policy_document|partition|region|service_principal)\.[^.]+$`)
+// harmlessSource matches the address of a data source that returns no identifier of an object, or of an ephemeral resource, whose values enter no state.
+var harmlessSource = compileLazily(`(^|\.)(ephemeral\.[^.]+|data\.aws_(availability_zones|caller_identity|iam_policy_document|partition|region|service_principal))\.[^.]+$`)
 
 // indexDependencies adds the member depends_on of each resource in a module of prior_state, and in its descendants, to p.stateDependencies.
 func (p *Plan) indexDependencies(module gjson.Result) {

@@ -18,6 +18,8 @@ type nameSource struct {
 
 const (
 	securityGroupPrefixes = "security-group/ arn:{partition}:ec2:{region}:{account}:security-group/"
+	volumePrefix          = "arn:{partition}:ec2:{region}:{account}:volume/"
+	snapshotPrefix        = "arn:{partition}:ec2:{region}::snapshot/"
 	bucketPrefixes        = "bucket/ arn:{partition}:s3:::"
 )
 
@@ -33,7 +35,7 @@ var nameSources = []nameSource{
 	{"aws_default_subnet", "id", "arn:{partition}:ec2:{region}:{account}:subnet/"},
 	{"aws_default_vpc", "id", "arn:{partition}:ec2:{region}:{account}:vpc/"},
 	{"aws_*", "security_group_id", securityGroupPrefixes},
-	{"aws_ec2_tag", "resource_id", securityGroupPrefixes + " arn:{partition}:ec2:{region}:{account}:volume/ arn:{partition}:ec2:{region}::snapshot/"},
+	{"aws_ec2_tag", "resource_id", securityGroupPrefixes + " " + volumePrefix + " " + snapshotPrefix},
 	{"aws_s3_*", "bucket", bucketPrefixes},
 	{"aws_iam_*", "role roles", "role/ arn:{partition}:iam::{account}:role/"},
 	{"aws_iam_*", "user users", "user/ arn:{partition}:iam::{account}:user/"},
@@ -55,10 +57,10 @@ var nameSources = []nameSource{
 	{"aws_opensearch_*", "domain_name", "arn:{partition}:es:{region}:{account}:domain/"},
 	{"aws_rds_*", "cluster_identifier", "arn:{partition}:rds:{region}:{account}:cluster:"},
 	{"aws_secretsmanager_*", "secret_arn secret_id", "arn:{partition}:secretsmanager:{region}:{account}:secret:"},
-	{"aws_snapshot_*", "snapshot_id", "arn:{partition}:ec2:{region}::snapshot/"},
+	{"aws_snapshot_*", "snapshot_id", snapshotPrefix},
 	{"aws_sns_*", "topic_arn", "arn:{partition}:sns:"},
 	{"aws_sqs_*", "queue_url", "arn:{partition}:sqs:{region}:{account}:"},
-	{"aws_volume_attachment", "volume_id", "arn:{partition}:ec2:{region}:{account}:volume/"},
+	{"aws_volume_attachment", "volume_id", volumePrefix},
 }
 
 // newStoreNameSources give the ARN of a new data store, which the plan has as unknown. An attestation that the store is absent depends on that name.
@@ -143,7 +145,7 @@ func (m *resourceMapper) listAffectedNames(hidesSensitiveValues bool) []string {
 	names := slices.Concat(m.listGrantedNames(hidesSensitiveValues), m.listKubernetesNames(hidesSensitiveValues), m.listReplicaNames(hidesSensitiveValues), m.listCandidateNames(hidesSensitiveValues))
 	region := m.findRegion()
 	location := strings.NewReplacer("{partition}", findPartition(region), "{region}", cmp.Or(region, "*"), "{account}", cmp.Or(m.findBoundAccount(), "*"))
-	identifiers, attributeBytes := m.listIdentifiers(), map[string]int{}
+	identifiers, attributeBytes := slices.Concat(m.listIdentifiers(), m.listDeviceIdentifiers()), map[string]int{}
 	for _, id := range identifiers {
 		attributeBytes[id.attribute] += len(id.prefixes) + len(strings.Fields(id.prefixes))*len(fmt.Sprint(id.value))
 	}

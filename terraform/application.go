@@ -34,6 +34,8 @@ type Application struct {
 	effectsMutex sync.Mutex
 	// mutex guards the fields below, and is taken after effectsMutex.
 	mutex sync.Mutex
+	// stepEnded is signaled when a Step finishes.
+	stepEnded sync.Cond
 	// plan has the final values of each resource that was written.
 	plan      *Plan
 	resources []*pendingResource
@@ -61,6 +63,11 @@ type pendingResource struct {
 	// operations have not begun. unfinishedCount also counts those that are running or have failed.
 	operations      []string
 	unfinishedCount int
+	// isWriting is set between BeginWrite and Finish. A resource has one step at a time.
+	isWriting bool
+	// mayBeCreated is set if a creation that can belong to the resource has succeeded, whichever candidate's operation it used.
+	// hasEarlyDeletion is set if the old object of a deferred replacement was then deleted with a decision of its own.
+	mayBeCreated, hasEarlyDeletion bool
 }
 
 // CreateApplication is CreateWorkspace for a plan that is applied through a proxy of its providers.
@@ -83,6 +90,7 @@ func CreateApplication(directory string, original *Plan) (*Application, error) {
 		changes[objectKey{r.Address, r.Deposed}] = &plan.document.ResourceChanges[index]
 	}
 	a := &Application{Workspace: workspace, plan: &plan, occurrences: map[string]int{}}
+	a.stepEnded.L = &a.mutex
 	for _, m := range mappers {
 		r := m.resource
 		hasNoWrite := r.ProviderName == builtinProvider || slices.Contains(r.Change.Actions, "forget") || slices.Contains(r.Change.Actions, "no-op")
@@ -210,11 +218,26 @@ func (a *Application) BeginWrite(write *Write) (*Step, error) {
 func (a *Application) reserveOperation(write *Write) (selected *pendingResource, candidates []*pendingResource, isCovered bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	operation, candidates := write.getOperation(), a.listCandidates(write)
+	candidates = a.listCandidates(write)
+	for selected, isCovered = a.selectCandidate(write, candidates); selected != nil && selected.isWriting; selected, isCovered = a.selectCandidate(write, candidates) {
+		a.stepEnded.Wait()
+	}
+	if selected != nil {
+		selected.isWriting = true
+		selected.operations = slices.DeleteFunc(selected.operations, func(other string) bool { return other == write.getOperation() })
+	}
+	return selected, candidates, isCovered
+}
+
+// isEarlyDeletion reports whether write deletes the old object of a deferred replacement whose creation has not been decided.
+func (r *pendingResource) isEarlyDeletion(write *Write) bool {
+	return r.state == stateDeferred && write.Planned == nil && r.planned.Change.After != nil
+}
+
+// selectCandidate is reserveOperation without its effects. The caller must hold a.mutex.
+func (a *Application) selectCandidate(write *Write, candidates []*pendingResource) (selected *pendingResource, isCovered bool) {
 	for _, r := range candidates {
-		// The decision on a deferred replacement is that of its creation.
-		awaitsCreation := r.state == stateDeferred && write.Planned == nil && r.planned.Change.After != nil
-		if !slices.Contains(r.operations, operation) || awaitsCreation {
+		if !slices.Contains(r.operations, write.getOperation()) || r.isEarlyDeletion(write) && !r.mayBeCreated {
 			continue
 		}
 		isCovered = r.state == stateDecided && write.matchesDecision(r.planned) ||
@@ -225,14 +248,16 @@ func (a *Application) reserveOperation(write *Write) (selected *pendingResource,
 		}
 		selected = cmp.Or(selected, r)
 	}
-	if selected != nil {
-		selected.operations = slices.DeleteFunc(selected.operations, func(other string) bool { return other == operation })
-	}
-	return selected, candidates, isCovered
+	return selected, isCovered
 }
 
 func (r *pendingResource) buildFinalChange(write *Write) *resourceChange {
 	final := *r.planned
+	if r.isEarlyDeletion(write) {
+		final.Change.Actions, final.Change.After, final.Change.AfterUnknown = []string{"delete"}, nil, nil
+	} else if r.hasEarlyDeletion {
+		final.Change.Actions, final.Change.Before = []string{"create"}, nil
+	}
 	if final.write, final.plannedUnknowns = write, r.planned.Change.AfterUnknown; write.Planned != nil {
 		after := maps.Clone(write.Planned)
 		for name, value := range write.Config { // A provider can plan a configured value as unknown.
@@ -303,7 +328,7 @@ func (s *Step) checkOwner() error {
 // CompletesChange reports whether one of the step's changes is applied once its write succeeds.
 // In a replacement that creates first, all changes but the new rules and grants also need the deletion.
 func (s *Step) CompletesChange(change Change) bool {
-	return s.write.Prior != nil || !slices.Equal(s.resource.planned.Change.Actions, []string{"create", "delete"}) ||
+	return s.write.Prior != nil || s.resource.hasEarlyDeletion || !slices.Equal(s.resource.planned.Change.Actions, []string{"create", "delete"}) ||
 		change.GetAction() == actionAddRule || change.GetAction() == actionGrant
 }
 
@@ -321,10 +346,18 @@ func (s *Step) Finish(newState map[string]any, isApplied bool) {
 			a.plan.postponedReads = append(a.plan.postponedReads, stateResource{other.planned.resourceIdentity, newState, other.planned.Change.AfterSensitive})
 		}
 	}
-	if r.current.isApplied = isApplied; isApplied {
-		if r.unfinishedCount--; r.state == stateDeferred {
-			r.state = stateDecided
-		}
+	r.isWriting = false
+	a.stepEnded.Broadcast()
+	if r.current.isApplied = isApplied; !isApplied {
+		return
+	}
+	for _, candidate := range s.candidates {
+		candidate.mayBeCreated = candidate.mayBeCreated || s.write.Prior == nil
+	}
+	if r.unfinishedCount--; r.isEarlyDeletion(s.write) {
+		r.hasEarlyDeletion = true
+	} else if r.state == stateDeferred {
+		r.state = stateDecided
 	}
 }
 

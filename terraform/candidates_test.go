@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/terraform"
@@ -115,4 +116,45 @@ func TestWritesThatDifferOnlyInAnInlineRuleShareNoChange(t *testing.T) {
 	if reversed := listContents("10.2.0.0/16", "10.1.0.0/16"); len(contents) != 4 || !slices.Equal(contents, reversed) {
 		t.Errorf("the two orders give the changes\n%q\n%q\nexpected the same 4", contents, reversed)
 	}
+}
+
+// V4-6: the first creation is assigned to a, but Terraform has replaced b.
+func TestDeletionFollowsTheCreationOfEitherOfTwoEqualReplacements(t *testing.T) {
+	formatRule := func(groupID string) string {
+		return strings.Replace(formatIngress("10.0.0.0/8", 22, 22), "sg-1", groupID, 1)
+	}
+	source, _ := formatDeferredRules("a", "b")
+	application := createApplication(t, source, formatResource(ruleType+".a", "create,delete", formatRule("sg-1"), formatRule(""), unknownGroup),
+		formatResource(ruleType+".b", "create,delete", formatRule("sg-2"), formatRule(""), unknownGroup))
+	const addition, removal, traffic = "firewall.add_rule security-group/", "firewall.remove_rule security-group/", " ingress tcp 10.0.0.0/8 22 22"
+	checkBlockedWrite(t, application, newWrite(ruleType, formatRule("sg-2"), ""), "the plan has no operation delete")
+	checkSummaries(t, applyWrite(application, newRuleWrite("sg-4")), []string{removal + "sg-1" + traffic, addition + "sg-4" + traffic})
+	checkSummaries(t, applyWrite(application, newWrite(ruleType, formatRule("sg-2"), "")), []string{removal + "sg-2" + traffic})
+	checkBlockedWrite(t, application, newWrite(ruleType, formatRule("sg-2"), ""), "the plan has no operation delete")
+	creation := require.Value(application.BeginWrite(newRuleWrite("sg-3")))
+	checkSummaries(t, creation.Workspace.Changes, []string{addition + "sg-3" + traffic})
+	if !creation.CompletesChange(terraform.Change{}) {
+		t.Error("a change of the creation awaits the deletion, which has already succeeded")
+	}
+	creation.Finish(nil, true)
+	checkSummaries(t, applyWrite(application, newWrite(ruleType, formatRule("sg-1"), "")), nil)
+}
+
+// V4-6: the running creation has claimed the removal of b, which must not be decided twice.
+func TestDeletionWaitsForTheRunningCreationOfItsResource(t *testing.T) {
+	oldRule := strings.Replace(formatIngress("10.0.0.0/8", 22, 22), "sg-1", "sg-2", 1)
+	source, _ := formatDeferredRules("a", "b")
+	formatReplacement := func(name, before string) string {
+		return formatResource(ruleType+name, "create,delete", before, strings.Replace(oldRule, "sg-2", "", 1), unknownGroup)
+	}
+	application := createApplication(t, source, formatReplacement(".a", formatIngress("10.0.0.0/8", 22, 22)), formatReplacement(".b", oldRule))
+	synctest.Test(t, func(t *testing.T) {
+		applyWrite(application, newRuleWrite("sg-4"))
+		creation, changes := newRuleWrite("sg-3"), make(chan []terraform.Change)
+		step := require.Value(application.BeginWrite(creation))
+		go func() { changes <- applyWrite(application, newWrite(ruleType, oldRule, "")) }()
+		synctest.Wait()
+		step.Finish(creation.Planned, true)
+		checkSummaries(t, <-changes, nil)
+	})
 }

@@ -55,11 +55,24 @@ func (p *planMapper) listComputedCopies(r stateResource) map[string]string {
 		if isUnset(value) || value == unknownValue || selectMarks(r.SensitiveValues, name) == true || p.isConfigured(r.Address, name) || slices.Contains(publicTexts, address+"."+name) {
 			continue
 		}
+		if p.repeatsPublicArgument(r, value) {
+			continue
+		}
 		if index := slices.IndexFunc(arguments, func(argument string) bool { return argument != name && r.mayDerive(name, argument) }); index >= 0 {
 			copies[name] = arguments[index]
 		}
 	}
 	return copies
+}
+
+// repeatsPublicArgument reports whether value equals a listed argument of r without a mark, as the ID of a database role equals its name.
+func (p *Plan) repeatsPublicArgument(r stateResource, value any) bool {
+	for name, argument := range r.Values {
+		if isKnownText(argument) && argument == value && r.isListed(nil, name) && !hasMark(selectMarks(r.SensitiveValues, name)) && p.isConfigured(r.Address, name) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayDerive reports whether the provider can compute attribute from argument.

@@ -39,20 +39,51 @@ var settingBlocks = newNameSet(`advanced_security_options aiml_options attribute
 
 var regionName = compileLazily(`^[a-z]+(-[a-z]+)+-\d$`)
 
-// listDestroyedBlocks returns, by attribute, the blocks of a data store that the change removes or alters, except settingBlocks.
-func (m *resourceMapper) listDestroyedBlocks() map[string][]attributes {
+// listRemovedBlocks returns, by attribute, the top-level blocks that the change removes or alters.
+func (m *resourceMapper) listRemovedBlocks() map[string][]attributes {
 	blocks := map[string][]attributes{}
 	for name, value := range m.before {
 		elements, _ := value.([]any)
 		for _, element := range elements {
 			block, isBlock := element.(attributes)
 			isKept := m.isUpdate && slices.ContainsFunc(listElements(m.after[name]), func(other any) bool { return reflect.DeepEqual(other, element) })
-			if isBlock && !isKept && !settingBlocks[name] && slices.Contains(dataStoreTypes, m.resource.Type) {
+			if isBlock && !isKept {
 				blocks[name] = append(blocks[name], block)
 			}
 		}
 	}
 	return blocks
+}
+
+// listDestroyedBlocks is listRemovedBlocks for a data store, without settingBlocks.
+func (m *resourceMapper) listDestroyedBlocks() map[string][]attributes {
+	if !slices.Contains(dataStoreTypes, m.resource.Type) {
+		return nil
+	}
+	blocks := m.listRemovedBlocks()
+	maps.DeleteFunc(blocks, func(name string, _ []attributes) bool { return settingBlocks[name] })
+	return blocks
+}
+
+// listDeviceIdentifiers returns the volume of each result of listRemovedBlocks, or else its snapshot, unless the state shows that a deletion retains it.
+// An instance owns its volumes and an image its snapshots, although each has an ARN of its own.
+func (m *resourceMapper) listDeviceIdentifiers() (identifiers []identifier) {
+	if !IsAWSProvider(m.resource.ProviderName) {
+		return nil
+	}
+	for name, blocks := range m.listRemovedBlocks() {
+		for _, block := range blocks {
+			switch {
+			case isKnownText(block["volume_id"]):
+				if m.isUpdate || block["delete_on_termination"] != false {
+					identifiers = append(identifiers, identifier{name, volumePrefix, block["volume_id"]})
+				}
+			case isKnownText(block["snapshot_id"]) && m.before["manage_ebs_snapshots"] != false:
+				identifiers = append(identifiers, identifier{name, snapshotPrefix, block["snapshot_id"]})
+			}
+		}
+	}
+	return identifiers
 }
 
 // listReplicaNames returns the store's ARN in the region of each result of listDestroyedBlocks. A region that is absent or sensitive is a wildcard.

@@ -59,7 +59,7 @@ func (g referenceGraph) addBlock(module string, block *hcl.Block) {
 		g[address+instancesSuffix] = nil
 	}
 	g.addSensitiveDeclaration(module, block, arguments)
-	for _, reference := range listSourceReferences(module, "", block.Body) {
+	for _, reference := range markIteratedSelectors(listSourceReferences(module, "", block.Body)) {
 		if reference.argument == "depends_on" && block.Type != "locals" { // It passes no value.
 			continue
 		}
@@ -188,7 +188,7 @@ func (g referenceGraph) findReference(pending []sourceReference, isFound func(so
 		isOneOutput := names[len(names)-2] == "module" && reference.attribute != ""
 		// The AWS provider copies no tag or password into a listed attribute.
 		skipsInert := strings.HasPrefix(names[len(names)-2], "aws_") && listedAttributes[reference.attribute]
-		isOneMember := names[len(names)-2] == "local" && reference.attribute != ""
+		isOneMember := (names[len(names)-2] == "local" || names[len(names)-2] == "var") && reference.attribute != ""
 		for _, next := range g[reference.target] {
 			if isOneMember && next.member != "" && norm.NFC.String(next.member) != norm.NFC.String(reference.attribute) { // OpenTofu normalizes names.
 				continue

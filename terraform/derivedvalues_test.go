@@ -148,6 +148,7 @@ func TestElementThatASensitiveKeySelectsIsNotLogged(t *testing.T) {
 	for expression, isRefused := range map[string]bool{
 		"local.names[var.a]": true, "local.names[lower(local.key)].name": true, `{ b = "tenant-b" }[sensitive(file("key"))]`: true,
 		`try(regex("b", var.a), "tenant-b")`: true, `can(tonumber(local.key)) ? "a" : "tenant-b"`: true, `try(local.names.b, "a")`: false,
+		"[for list in [[var.a]] : [for key in list : local.names[key]]][0][0]": true,
 		"local.names[var.public]": false, "local.names.b": false,
 	} {
 		const source = "locals { key = var.a }\nresource \"aws_sns_topic\" \"a\" { name = \"${local.name}\" }"
@@ -156,6 +157,15 @@ func TestElementThatASensitiveKeySelectsIsNotLogged(t *testing.T) {
 			checkSensitiveError(t, err, isRefused, file[1])
 			require.Value(readSavedPlan(t, addMembers(text, `"output_changes":{"declog_public":{"after":["var.a","sensitive()"]}}`), source, file[:]...).ListChanges(nil))
 		}
+	}
+}
+
+// V5-301: for_each permits a map with sensitive values.
+func TestElementThatASensitiveInstanceValueSelectsIsNotLogged(t *testing.T) {
+	text := addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"tenant-b"`, ""), "b")
+	for key, isRefused := range map[string]bool{"each.value": true, "each.key": false} {
+		_, err := readSavedPlan(t, text, "resource \"aws_sns_topic\" \"a\" {\nfor_each = { a = var.a }\nname = local.names["+key+"]\n}").ListChanges(nil)
+		checkSensitiveError(t, err, isRefused, key)
 	}
 }
 

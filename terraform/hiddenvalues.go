@@ -42,13 +42,14 @@ func (m *resourceMapper) checkHiddenValues() error {
 	return fmt.Errorf("attribute %s is %w; use 'declog apply', which decides on the final value", m.unknownPaths[0], ErrUnknownValue)
 }
 
-// findSensitiveNewPath is findSensitivePath for new values, without the booleans that a block of a new object sets to a constant or leaves to the provider.
+// findSensitiveNewPath is findSensitivePath for new values, without the members of a block that are constants, or booleans that it leaves to the provider.
 // A sensitive password marks the whole set of blocks that has it.
 func (m *resourceMapper) findSensitiveNewPath(values attributes) string {
-	r, variable := m.resource, attributes{}
+	r, variable := *m.resource, attributes{}
+	r.write = nil // For a write, mayConfigure is always false.
 	for name, value := range values {
 		elements, isList := value.([]any)
-		if variable[name] = value; !isList || m.before != nil || r.write != nil || !m.plan.hasDeclarations() {
+		if variable[name] = value; !isList || !m.plan.hasDeclarations() || m.before != nil && m.plan.mayIgnoreChange(r.Address, name) {
 			continue
 		}
 		variable[name] = convertElements(elements, func(element any) any {
@@ -59,12 +60,21 @@ func (m *resourceMapper) findSensitiveNewPath(values attributes) string {
 			block = maps.Clone(block)
 			maps.DeleteFunc(block, func(member string, memberValue any) bool {
 				_, isBoolean := memberValue.(bool)
-				return isBoolean && !m.plan.mayConfigure(r, name+"."+member)
+				return !m.plan.mayConfigure(&r, name+"."+member) && (isBoolean || m.plan.isNestedConstant(r.Address, name, member, memberValue))
 			})
 			return block
 		})
 	}
 	return r.findSensitivePath(variable, r.Change.AfterSensitive)
+}
+
+// isNestedConstant reports whether one of the blocks name of the resource at address sets member to the constant value.
+func (p *Plan) isNestedConstant(address, name, member string, value any) bool {
+	configured := p.findConfiguration(address)
+	return configured != nil && slices.ContainsFunc(listElements(configured.Expressions[name]), func(block any) bool {
+		expression := findValue(block, member)
+		return isConstantExpression(expression) && matchesValue(findValue(expression, "constant_value"), value, acceptAny)
+	})
 }
 
 // findSensitivePath returns the first listed attribute of block that is set and has a mark in marks, or "".

@@ -9,19 +9,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
-// Terraform creates the replacement of b first, and then deletes the old b.
-func TestDeletionFollowsTheCreationOfEitherOfTwoEqualReplacements(t *testing.T) {
-	formatRule := func(groupID string) string {
-		return strings.Replace(formatIngress("10.0.0.0/8", 22, 22), "sg-1", groupID, 1)
-	}
-	source, _ := formatDeferredRules("a", "b")
-	application := createApplication(t, source, formatResource(ruleType+".a", "create,delete", formatRule("sg-1"), formatRule(""), unknownGroup),
-		formatResource(ruleType+".b", "create,delete", formatRule("sg-2"), formatRule(""), unknownGroup))
-	applyWrite(application, newRuleWrite("sg-4"))
-	_, err := application.BeginWrite(newWrite(ruleType, formatRule("sg-2"), ""))
-	knownbug.ExpectFailure(t, "V4-6", err, "the plan has no operation delete")
-}
-
 func TestRestrictionOfABucketDoesNotCoverAResourceOfAnotherProviderWithASecret(t *testing.T) {
 	checkRestriction := func(marks string) error {
 		const user = `"id":"user-1","password":"k7qz2m9xw4vb"`

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/secrets"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
@@ -34,6 +35,51 @@ func TestSensitivePasswordInABlockHidesNoConstantBoolean(t *testing.T) {
 		t.Errorf("the broker logs %s, expected its boolean without its password", logged)
 	}
 	checkError(t, readSavedPlan(t, text, formatSource("var.b")), "user.console_access is sensitive")
+}
+
+// V5-87.
+func TestSensitivePasswordInABlockHidesNoOtherConstant(t *testing.T) {
+	const user, marks = `"user":[{"console_access":true,"groups":["operators"],"password":"k7qz2m9xw4vb"}]`, `"before_sensitive":{"user":true},"after_sensitive":{"user":true}`
+	const block = `{"address":"aws_mq_broker.a","expressions":{"user":[{"groups":%s,"password":{}}]}}`
+	for actions, before := range map[string]string{"create": "", "update": strings.Replace(user, "k7qz", "r4np", 1)} {
+		readPlan := func(groupsJSON, arguments, lifecycle string) *terraform.Plan {
+			text := addConfiguration(formatResources(formatResource("aws_mq_broker.a", actions, before, user, marks)), "", fmt.Sprintf(block, groupsJSON))
+			return readSavedPlan(t, text, "resource \"aws_mq_broker\" \"a\" {\nuser {\npassword = var.a\n"+arguments+"\n}\n"+lifecycle+"\n}")
+		}
+		const constantJSON, constant = `{"constant_value":["operators"]}`, `groups = ["operators"]`
+		logged := formatLoggedText(readPlan(constantJSON, constant, ""))
+		if !strings.Contains(logged, `"console_access":true,"groups":["operators"]`) || strings.Contains(logged, "m9xw") {
+			t.Errorf("%s logs %s, expected the boolean and the groups without a password", actions, logged)
+		}
+		checkError(t, readPlan(`{}`, "groups = var.b", ""), "user.groups is sensitive")
+		checkError(t, readPlan(`{}`, "", ""), "user.groups is sensitive")
+		if actions == "update" {
+			checkError(t, readPlan(constantJSON, constant, "lifecycle { ignore_changes = [user] }"), "is sensitive")
+		}
+	}
+}
+
+// V4-36.
+func TestPublicMemberOfAModuleVariableDoesNotDeriveFromItsSecrets(t *testing.T) {
+	text := addMembers(strings.Replace(formatCreation("aws_sns_topic", `"name":"alerts"`, ""), `"aws_sns_topic.a"`, `"module.m.aws_sns_topic.a"`, 1), stateWithCopy)
+	for member, isRefused := range map[string]bool{".name": false, ".other": true, "[var.key]": true} {
+		_, err := readSavedPlan(t, text, `module "m" { settings = { name = "alerts", other = data.aws_sqs_queue.b[0].arn } }`,
+			"m-m/main.tf", `resource "aws_sns_topic" "a" { name = var.settings`+member+" }").ListChanges(nil)
+		checkSensitiveError(t, err, isRefused, member)
+	}
+}
+
+// V4-55.
+func TestIDThatRepeatsAPublicArgumentIsNoWildcard(t *testing.T) {
+	for id, isWildcard := range map[string]bool{"reporting": false, "c2VjcmV0": true} {
+		user := `"id":"` + id + `","name":"reporting","password":"k7qz2m9xw4vb"`
+		text := formatResources(formatResource("postgresql_role.a", "update", user, user+`,"login":true`, `"before_sensitive":{"password":true},"after_sensitive":{"password":true}`))
+		text = addConfiguration(strings.Replace(text, "hashicorp/aws", "example/postgresql", 1), "", `{"address":"postgresql_role.a"}`)
+		plan := readSavedPlan(t, text, "resource \"postgresql_role\" \"a\" {\nname = \"r${var.name}\"\npassword = var.password\n}")
+		if change := require.Value(plan.ListChanges(nil))[0]; isRestricted(change, "bucket/invoices") != isWildcard || !isRestricted(change, id) {
+			t.Errorf("the role with the ID %s affects %s", id, getDescription(change, "affects"))
+		}
+	}
 }
 
 // V5-87.

@@ -57,10 +57,14 @@ func (s SavedPlan) CreatePlan(ctx context.Context, options []string, output io.W
 		return nil, fmt.Errorf("%s plan: %w", arguments[0], err)
 	}
 	plan, err := s.ReadPlan(ctx)
-	if err == nil {
-		plan.IsRefreshed = true
+	if err != nil {
+		return nil, err
 	}
-	return plan, err
+	if plan.sources == nil { // A remote run has an environment of its own, and only the sources show a dynamic block ignore_tags.
+		return nil, fmt.Errorf("%s is encrypted or from a remote run, so it can lack tags: %w", s.Path, ErrSavedPlanRequired)
+	}
+	plan.IsRefreshed = true
+	return plan, nil
 }
 
 func isInstalled(program string) bool {

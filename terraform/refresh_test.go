@@ -77,4 +77,7 @@ func TestPlanIsNotCreatedWithAnIncompleteRefresh(t *testing.T) {
 	saved.Command[2] = strings.Replace(saved.Command[2], "cp ", "true ", 1)
 	_, err = saved.CreatePlan(t.Context(), nil, io.Discard)
 	require.ErrorIs(t, err, os.ErrNotExist)
+	require.NoError(t, os.WriteFile(saved.Path, []byte(`{"remote_plan_format":1}`), 0o600))
+	_, err = saved.CreatePlan(t.Context(), nil, io.Discard)
+	require.ErrorIs(t, err, terraform.ErrSavedPlanRequired)
 }

@@ -15,27 +15,54 @@ import (
 
 // listSelectorRanges takes an expression in either syntax. The ranges of a result from JSON syntax are not those of the file.
 func listSelectorRanges(expression hcl.Expression) (ranges []hcl.Range) {
-	addSelectors := func(node hclsyntax.Node) hcl.Diagnostics {
+	for _, root := range listNativeExpressions(expression) {
+		if root == nil {
+			continue
+		}
+		for _, selector := range listSelectors(root) {
+			ranges = append(ranges, selector.Range())
+		}
+	}
+	return ranges
+}
+
+// listSelectors includes the collection of a for expression whose element is in a selector.
+func listSelectors(root hclsyntax.Expression) (selectors []hclsyntax.Expression) {
+	var loops []*hclsyntax.ForExpr
+	_ = hclsyntax.VisitAll(root, func(node hclsyntax.Node) hcl.Diagnostics {
 		switch node := node.(type) {
+		case *hclsyntax.ForExpr:
+			loops = append(loops, node)
 		case *hclsyntax.IndexExpr:
-			ranges = append(ranges, node.Key.Range())
+			selectors = append(selectors, node.Key)
 		case *hclsyntax.FunctionCallExpr:
 			name := strings.TrimPrefix(node.Name, "core::")
 			for index, argument := range node.Args {
 				_, isReference := argument.(*hclsyntax.ScopeTraversalExpr) // Its failure depends on no scalar.
 				if !isReference && (name == "can" || name == "try" && index < len(node.Args)-1) {
-					ranges = append(ranges, argument.Range())
+					selectors = append(selectors, argument)
 				}
 			}
 		}
 		return nil
-	}
-	for _, root := range listNativeExpressions(expression) {
-		if root != nil {
-			_ = hclsyntax.VisitAll(root, addSelectors)
+	})
+	for _, loop := range slices.Backward(loops) { // An inner loop can iterate over the element of an outer one.
+		isElement := func(variable hcl.Traversal) bool { return variable.RootName() == loop.ValVar }
+		if slices.ContainsFunc(selectors, func(selector hclsyntax.Expression) bool { return slices.ContainsFunc(selector.Variables(), isElement) }) {
+			selectors = append(selectors, loop.CollExpr)
 		}
 	}
-	return ranges
+	return selectors
+}
+
+// markIteratedSelectors takes the references of one block. If a selector has each.value, or the value of a dynamic block, each for_each becomes a selector.
+func markIteratedSelectors(references []sourceReference) []sourceReference {
+	if slices.ContainsFunc(references, func(r sourceReference) bool { return r.isSelector && strings.HasSuffix(r.target, ".value") }) {
+		for index, r := range references {
+			references[index].isSelector = r.isSelector || r.innerArgument == "for_each"
+		}
+	}
+	return references
 }
 
 // buildLoggedGraph returns the references without those in the unlisted arguments of resources. listUnmarkedCopies finds what a provider copies from these.

@@ -213,8 +213,18 @@ func (m *resourceMapper) checkCopies(subject string, value any) error {
 
 // hasListedConstant reports whether the resource's block spells out the value in a listed attribute, which is then no copy.
 func (p *Plan) hasListedConstant(address string, sensitive sensitiveValue) bool {
-	for name, expression := range cmp.Or(p.findConfiguration(address), &resourceConfiguration{}).Expressions {
-		if listedAttributes[name] && slices.ContainsFunc(listMarkedTexts(findValue(expression, "constant_value"), isConstantExpression(expression)), sensitive.isContainedIn) {
+	return containsListedConstant(cmp.Or(p.findConfiguration(address), &resourceConfiguration{}).Expressions, sensitive)
+}
+
+// containsListedConstant takes the expressions of a resource or of a nested block.
+func containsListedConstant(expressions attributes, sensitive sensitiveValue) bool {
+	for name, expression := range expressions {
+		blocks, _ := expression.([]any)
+		if listedAttributes[name] && (slices.ContainsFunc(listMarkedTexts(findValue(expression, "constant_value"), isConstantExpression(expression)), sensitive.isContainedIn) ||
+			slices.ContainsFunc(blocks, func(block any) bool {
+				members, _ := block.(attributes)
+				return containsListedConstant(members, sensitive)
+			})) {
 			return true
 		}
 	}

@@ -87,7 +87,7 @@ func (m *resourceMapper) hasUnexplainedIdentifier() bool {
 		switch {
 		case !r.isIdentifying(name) || !r.isListed(m.before, name) || isEmpty(value) || isBoolean || locationAttributes[name] && !m.plan.mayIgnoreChange(r.Address, name):
 		case m.isExplained(name):
-		case (name == "id" || name == "arn") && IsAWSProvider(r.ProviderName):
+		case name == "id" || name == "arn":
 			identifiers = append(identifiers, fmt.Sprint(value))
 		default:
 			return true
@@ -103,7 +103,7 @@ func (m *resourceMapper) isExplained(name string) bool {
 // identifierPrefix matches the location in an ARN or in the URL of a queue. It captures the segment of an ARN that can be the kind of its object.
 var identifierPrefix = compileLazily(`^(?:arn(?::[^:]*){4}:(?:([A-Za-z-]+)[/:])?|https://[a-z0-9.-]+/\d{12}/)`)
 
-// hasUnexplainedSegment reports whether an AWS ID or ARN has more than its location, its kind and the values of explained attributes.
+// hasUnexplainedSegment reports whether an ID or ARN has more than its location, its kind and the values of explained attributes.
 func (m *resourceMapper) hasUnexplainedSegment(identifier string) bool {
 	splitSegments := func(text string) []string {
 		return strings.FieldsFunc(text, func(r rune) bool { return r == '/' || r == ':' })

@@ -42,7 +42,9 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V4-5](v4-5-claim-without-result.md) | Closed | an interrupted `apply` left a claim without a result |
 | [V4-7](v4-7-null-variable.md) | Closed | A null variable counted as an unknown value |
 | [V4-17](v4-17-rewording.md) | Open | rewording gives a client 128 draws (open) |
+| [V4-6](v4-6-equal-replacements.md) | Closed | `apply` blocked the deletion in one of two equal replacements |
 | [V4-36](v4-36-member-of-local-value.md) | Open | A public value counted as a secret |
+| [V4-55](v4-55-wildcard-for-computed-id.md) | Open | Every restriction blocks another provider's resource that has a secret |
 | [V4-37](v4-37-sibling-of-restricted-object.md) | Closed | One segment of a restricted name blocked a resource |
 | [V4-50](v4-50-votes-differ-from-sample.md) | Closed | `apply --votes` accepted a file that differed from the logged sample |
 | [V4-51](v4-51-report-counts-other-labels.md) | Closed | the report counted labels that a calibration leaves out |
@@ -136,7 +138,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-84](v5-84-untrusted-provider-runs.md) | Closed | an untrusted provider ran before it was refused |
 | [V5-85](v5-85-listed-encodings-enter-log.md) | Closed | the secret scan missed credentials in encodings that it claimed to read |
 | [V5-86](v5-86-apply-records-wrong-result.md) | Closed | `apply` recorded a failed write as applied, and an applied one as failed |
-| [V5-87](v5-87-ordinary-resource-cannot-escalate.md) | Open | Ordinary resources ended with an error, so nobody could approve them |
+| [V5-87](v5-87-ordinary-resource-cannot-escalate.md) | Closed | Ordinary resources ended with an error, so nobody could approve them |
 | [V5-88](v5-88-javascript-claims-after-epoch-1.md) | Closed | the JavaScript gate refused its granted claim after the first epoch |
 | [V5-89](v5-89-archived-redaction-never-applies.md) | Closed | a redaction of many archived entries never applied |
 | [V5-90](v5-90-zero-entry-lease.md) | Closed | `entry_lease_seconds = 0` silently meant 300 |
@@ -252,6 +254,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-264](v5-264-metadata-beside-rule-change.md) | Closed | A rule's change hid that of its tags from a restriction |
 | [V5-300](v5-300-creation-lacks-its-arn.md) | Open | An approved creation does not outdate an attestation of the object's absence |
 | [V5-301](v5-301-selector-drops-mark.md) | Closed | A name that a secret selects was logged |
+| [V5-302](v5-302-instance-destroys-held-volume.md) | Closed | The deletion of an instance destroyed a volume under a legal hold |
 | [V5-265](v5-265-late-claim-answer-passes.md) | Closed | a late answer to a claim passed after a withdrawal |
 | [V5-266](v5-266-no-successor-for-log-of-release-1.md) | Closed | a log of release 0.1 got no successor without data from after its upgrade |
 | [V5-267](v5-267-restart-ends-overflow-pause.md) | Closed | each restart of a paused validator grew its disk |

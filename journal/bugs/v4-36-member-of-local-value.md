@@ -10,6 +10,9 @@ Known since release 0.4.
 
 **Test.** `TestPublicMemberOfALocalValueDoesNotDeriveFromItsSecrets`, formerly an expected failure.
 
-**Open.** An equal value is still refused until `declog_public` lists it, because the comparison is what finds the copies that no reference shows. The expected failure is `TestPublicValueThatEqualsASecretIsLogged`.
+The same now holds for an object that a module call passes to a variable (`TestPublicMemberOfAModuleVariableDoesNotDeriveFromItsSecrets`).
+
+**Open.** An equal value is still refused until `declog_public` lists it, because the comparison is what finds the copies that no reference shows. Following the references would not help: if a pipeline passes the secret to a second variable that has no mark, the plan equals one in which they agree by chance, and the promise on copies forbids logging it.
+The expected failure is `TestPublicValueThatEqualsASecretIsLogged`.
 
 **A regression.** A second tester declared the secret member in Unicode form D and referred to it in form C. OpenTofu takes both for one name, and the comparison of bytes did not, so the secret was logged. Both names are now normalized.

@@ -7,6 +7,7 @@
 **Cause.** The code assumed that Terraform marks each known result of a sensitive operand. Of 29 expressions that were tried with OpenTofu 1.11, three kinds lost the mark: the index of an object, `can`, and `try` whose sensitive argument fails.
 
 **Fix.** A listed argument is an error if its references lead to such an operand, and from there to a sensitive value (`selectors.go`). A plain reference in `try` does not count, because modules use that everywhere and its failure depends on no scalar.
+The first version missed a key that is the element of a `for` expression or of `for_each`, because neither is a reference to the secret.
 The JSON alone lacks local values. If it has a sensitive value, an argument that refers to that, to a local value, to a module or to `each` needs the saved plan. It cannot show a secret that only a call of `sensitive` marks.
 
 **Tests.** `TestElementThatASensitiveKeySelectsIsNotLogged` and `TestJSONAloneDoesNotLogAnArgumentThatCanHaveASensitiveKey`.

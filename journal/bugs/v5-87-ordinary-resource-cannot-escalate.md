@@ -12,4 +12,4 @@
 
 **Cost.** The restriction of any user covers such a group, and its approval outdates all dependent evidence.
 
-**What remains.** An update of such a broker is still an error, because its booleans can come from the state. So is a block with a password and a listed text, such as `groups`.
+**The rest.** An update of such a broker was still an error, and so was a block with a password and a listed text, such as `groups`. A member that a block sets to a constant is now logged, also in an update or a deferred write, unless `ignore_changes` selects the blocks. A text that only the state or an expression gives stays an error, because the plan marks it. The test is `TestSensitivePasswordInABlockHidesNoOtherConstant`.
