@@ -33,6 +33,9 @@ const maxGenerationsPerRequest = 3
 
 // authorizeCall returns nil once this request has claimed a commit or an approval.
 func (e *exchange) authorizeCall(ctx context.Context) error {
+	if err := e.checkKnownWithdrawal(ctx); err != nil {
+		return err
+	}
 	next := generation{callID: e.call.computeID()}
 	if index, isEscalated := e.escalations.Get(next.callID); isEscalated {
 		escalation, err := e.cluster.GetByIndex(ctx, index)
@@ -45,9 +48,7 @@ func (e *exchange) authorizeCall(ctx context.Context) error {
 		if err := e.advanceGeneration(ctx, escalation); !errors.Is(err, errEnded) {
 			return err
 		}
-		if latest, _ := e.escalations.Peek(next.callID); latest == index {
-			e.escalations.Remove(next.callID)
-		}
+		e.removeIndex(e.escalations, next.callID, index)
 	}
 	if known, err := e.findKnownDecision(ctx, next); err != nil {
 		return fmt.Errorf("look up the call in the log: %w", err)
@@ -110,11 +111,14 @@ func (e *exchange) advanceGeneration(ctx context.Context, decision *verify.Decis
 		return fmt.Errorf("look up the resolution: %w", err)
 	}
 	isOwn := e.hasSubmitted(decision)
-	if final.Outcome == pb.Outcome_OUTCOME_COMMITTED || final.Outcome == pb.Outcome_OUTCOME_RESOLVED_APPROVED {
+	if isAuthorization(final) {
 		if !isOwn {
 			if err := e.checkAuthorization(ctx, decision, final); err != nil {
 				return err
 			}
+		}
+		if err := e.checkWithdrawals(ctx, final); err != nil {
+			return err
 		}
 		return e.claimAuthorization(ctx, final)
 	}

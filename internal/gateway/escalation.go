@@ -80,73 +80,16 @@ func takesVotes(domain *genesis.Domain) bool { return domain.Rule != nil || doma
 
 func (p *pipeline) indexEscalation(escalation *verify.Decision) {
 	if g, isOwn := parseGeneration(escalation); isOwn {
-		if index, isIndexed := p.escalations.Peek(g.callID); !isIndexed || index < escalation.Index {
-			p.escalations.Add(g.callID, escalation.Index)
+		p.raiseIndex(p.escalations, g.callID, escalation.Index)
+	}
+}
+
+func (p *pipeline) indexEscalations(ctx context.Context, firstIndex uint64) error {
+	for escalation, err := range p.searchRecent(ctx, &pb.SearchQuery{Client: p.clientName, Outcome: pb.Outcome_OUTCOME_ESCALATED}, firstIndex, retryWindow) {
+		if err != nil {
+			return err
 		}
-	}
-}
-
-// followEscalations indexes the escalations and withdrawn commits of all instances before validators evict their keys, because operators may need days.
-// It closes loaded after its first search.
-func (p *pipeline) followEscalations(clientName string, loaded chan<- struct{}) {
-	interval := min(time.Duration(p.cluster.GetLog().GetIdempotencyWindowMs())*time.Millisecond/4, maxIndexInterval)
-	nextIndex := p.searchEscalations(clientName, 0)
-	close(loaded)
-	for waitForDelay(p.lifetime, interval) {
-		nextIndex = p.searchEscalations(clientName, nextIndex)
-	}
-}
-
-// searchEscalations returns the index at which the next search begins.
-func (p *pipeline) searchEscalations(clientName string, firstIndex uint64) uint64 {
-	logSize, err := p.cluster.GetLogSize(p.lifetime)
-	if err == nil && logSize > firstIndex {
-		err = p.indexEntries(clientName, firstIndex, logSize-1)
-	}
-	if err == nil {
-		return max(firstIndex, logSize)
-	} else if p.lifetime.Err() == nil {
-		p.logger.Warn("search for escalations failed, so a late retry may escalate again", "error", err)
-	}
-	return firstIndex
-}
-
-// indexEntries covers at least the entries from firstIndex to lastIndex that are within retryWindow.
-func (p *pipeline) indexEntries(clientName string, firstIndex, lastIndex uint64) error {
-	last, err := p.cluster.WaitByIndex(p.lifetime, lastIndex) // A local clock that is ahead would hide entries.
-	if err != nil {
-		return err
-	}
-	firstTimeMs := max(min(last.Entry.GetLedgerTimeMs(), time.Now().UnixMilli())-retryWindow.Milliseconds(), 0)
-	for _, query := range []*pb.SearchQuery{{Client: clientName, Outcome: pb.Outcome_OUTCOME_ESCALATED}, {Outcome: pb.Outcome_OUTCOME_WITHDRAWN}, {Outcome: pb.Outcome_OUTCOME_LABELLED}} {
-		query.FirstTimeMs = firstTimeMs
-		for found, err := range p.cluster.Search(p.lifetime, query, firstIndex) {
-			if errors.Is(err, client.ErrIncompleteSearch) {
-				break
-			} else if err != nil {
-				return err
-			}
-			if found, err = p.findIndexedDecision(found); err != nil {
-				return err
-			} else if found != nil && found.GetProposal().GetClient() == clientName {
-				p.indexEscalation(found)
-			}
-		}
+		p.indexEscalation(escalation)
 	}
 	return nil
-}
-
-// findIndexedDecision returns entry if it is an escalation, the commit that it withdraws, or nil.
-func (p *pipeline) findIndexedDecision(entry *verify.Decision) (*verify.Decision, error) {
-	action := entry.Entry.GetGovernance().GetAction()
-	if action == nil {
-		return entry, nil
-	} else if action.GetWithdrawal() == nil && !action.GetLabel().GetHarmful() {
-		return nil, nil
-	}
-	target, err := p.cluster.GetByIndex(p.lifetime, max(action.GetWithdrawal().GetEntryIndex(), action.GetLabel().GetEntryIndex()))
-	if errors.Is(err, client.ErrNotFound) || err == nil && target.Outcome != pb.Outcome_OUTCOME_COMMITTED {
-		return nil, nil
-	}
-	return target, err
 }

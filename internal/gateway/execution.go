@@ -69,6 +69,7 @@ func (p *pipeline) queryState(ctx context.Context, query client.ExclusiveClaim) 
 }
 
 func (p *pipeline) readState(ctx context.Context, answer *verify.Decision) (claimState, error) {
+	p.raiseKnownLogSize(answer.Index + 1)
 	record := answer.Entry.GetClaim()
 	if denial := record.GetDenial(); denial != pb.ClaimDenial_CLAIM_DENIAL_KEY_OPEN && denial != pb.ClaimDenial_CLAIM_DENIAL_KEY_CLOSED {
 		return claimState{answer: answer}, nil

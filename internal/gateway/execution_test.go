@@ -112,6 +112,33 @@ func TestNeitherOtherFactsNorAnEvictionEndAWithdrawal(t *testing.T) {
 	f.requireCounts(1, 0)
 }
 
+// V5-241. The instance starts before the withdrawal, and its periodic search comes after the retry.
+func TestRunningInstanceFindsTheWithdrawalOfAnEvictedCall(t *testing.T) {
+	f := newFixture(t)
+	gateway := f.startFaultyInstance(&faultyCluster{keySuffix: ":later"}, nil)
+	f.startFaultyInstance(&faultyCluster{dropsClaims: true}, nil).requireStatus(statusUnavailable, approvedCall)
+	withdrawn := f.requireCounts(1, 0)[0].Index
+	f.withdrawEntry(withdrawn)
+	for range 2 {
+		refusal := gateway.requireStatus(statusRefused, approvedCall)
+		requireText(t, refusal.body, "withdrawn by an operator")
+		requireEqual(t, refusal.entry, withdrawn)
+	}
+	f.requireCounts(2, 0)
+	gateway.requireStatus(statusForwarded, approvedCall, "Idempotency-Key: new")
+}
+
+func TestNothingIsForwardedWhileWithdrawalsCannotBeSearched(t *testing.T) {
+	f := newFixture(t)
+	cluster := &faultyCluster{}
+	cluster.failsSearches.Store(true)
+	gateway := f.startFaultyInstance(cluster, nil)
+	requireText(t, gateway.requireStatus(statusUnavailable, approvedCall).body, "search for a withdrawal")
+	cluster.failsSearches.Store(false)
+	gateway.requireStatus(statusForwarded, approvedCall)
+	f.requireCounts(1, 1)
+}
+
 func TestUnsentCallKeepsItsApproval(t *testing.T) {
 	f := newFixture(t)
 	gateway := f.startInstance()

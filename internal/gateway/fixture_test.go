@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"iter"
 	"log/slog"
 	"net"
 	"net/http"
@@ -245,6 +246,7 @@ type faultyCluster struct {
 	editEvidence  func(*bundle.Bundle)
 	// firstRetainedIndex has the effect of retention on the reads of claims.
 	firstRetainedIndex atomic.Uint64
+	failsSearches      atomic.Bool
 	// ledgerTimeMargin replaces that of the instance unless it is 0.
 	ledgerTimeMargin time.Duration
 	// injectFault runs before and after each submission, claim, query and result. Its error replaces the step or its answer.
@@ -256,6 +258,13 @@ func (c *faultyCluster) GetByIndex(ctx context.Context, index uint64) (*verify.D
 		return nil, client.ErrNotFound
 	}
 	return c.Client.GetByIndex(ctx, index)
+}
+
+func (c *faultyCluster) Search(ctx context.Context, query *pb.SearchQuery, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
+	if c.failsSearches.Load() {
+		return func(yield func(*verify.Decision, error) bool) { yield(nil, context.DeadlineExceeded) }
+	}
+	return c.Client.Search(ctx, query, firstIndex)
 }
 
 func (c *faultyCluster) SurveyValidators(ctx context.Context) client.Survey {

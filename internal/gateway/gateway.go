@@ -62,7 +62,7 @@ func New(config Config, logger *slog.Logger) (*Gateway, error) {
 		visitTables("kubernetes", config.Kubernetes, g.addWebhook))
 }
 
-// Connect checks the log's registration of the client clientName, starts the MCP servers and indexes the recent escalations.
+// Connect checks the log's registration of the client clientName, starts the MCP servers and indexes the recent escalations and withdrawals.
 func (g *Gateway) Connect(ctx context.Context, cluster Cluster, clientName string) error {
 	if cluster.GetLog().Genesis.GetSimulation() && !g.config.AllowSimulation {
 		return errors.New("the log is a simulation, whose decisions authorize nothing; set allow_simulation to try the gateway with it")
@@ -76,13 +76,13 @@ func (g *Gateway) Connect(ctx context.Context, cluster Cluster, clientName strin
 	if own := state.Log.FindClient(clientName); !own.HasRole(pb.Role_ROLE_PROPOSER) || !own.HasRole(pb.Role_ROLE_READER) || !own.HasRole(pb.Role_ROLE_GATEWAY) {
 		return fmt.Errorf("client %q needs the roles proposer, reader and gateway", clientName)
 	}
-	g.pipeline.cluster = cluster
+	g.pipeline.cluster, g.pipeline.clientName = cluster, clientName
 	loaded := make(chan struct{})
-	g.pipeline.background.Go(func() { g.pipeline.followEscalations(clientName, loaded) })
+	g.pipeline.background.Go(func() { g.pipeline.followLog(loaded) })
 	select {
 	case <-loaded:
 	case <-startCtx.Done():
-		g.pipeline.logger.Warn("search for escalations is still running, so a late retry may escalate again")
+		g.pipeline.logger.Warn("search for escalations and withdrawals is still running, so writes wait for it")
 	}
 	for _, upstream := range g.mcpUpstreams {
 		if err := upstream.checkTools(ctx); err != nil {

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -49,6 +50,7 @@ type Cluster interface {
 // pipeline is what all requests of an instance share. The log holds the state of each call, so losing any of this loses only time.
 type pipeline struct {
 	cluster          Cluster
+	clientName       string
 	allowsSimulation bool
 	limiter          *limiter
 	metrics          *metrics
@@ -67,8 +69,11 @@ type pipeline struct {
 
 	// generations has the latest generation that this instance has seen of a call.
 	generations *lru.Cache[callID, generation]
-	// escalations has the index of a call's latest escalation or withdrawn commit, which can outlast its idempotency key.
-	escalations *lru.Cache[callID, uint64]
+	// escalations has the index of a call's latest escalation, and withdrawals that of its latest withdrawn authorization. Both can outlast its idempotency key.
+	escalations, withdrawals           *lru.Cache[callID, uint64]
+	escalationCursor, withdrawalCursor logCursor
+	// knownLogSize is a lower bound of the log's size.
+	knownLogSize atomic.Uint64
 	// refusedFacts has the result of hashFacts by the index of a refusal.
 	refusedFacts *lru.Cache[uint64, signing.Digest]
 
@@ -77,11 +82,31 @@ type pipeline struct {
 }
 
 func newPipeline(lifetime context.Context, config *Config, logger *slog.Logger) *pipeline {
-	return &pipeline{
+	p := &pipeline{
 		allowsSimulation: config.AllowSimulation, limiter: &limiter{limits: config.Limits, usages: map[string]*usage{}},
 		metrics: newMetrics(), logger: logger, lifetime: lifetime, shutdownTimeout: 2 * time.Minute, ledgerTimeMargin: time.Minute,
 		generations: newCache[callID, generation](cachedCallCount), escalations: newCache[callID, uint64](cachedEscalationCount),
-		refusedFacts: newCache[uint64, signing.Digest](cachedCallCount),
-		submissions:  map[generation]*task[*verify.Decision]{},
+		withdrawals: newCache[callID, uint64](cachedEscalationCount), refusedFacts: newCache[uint64, signing.Digest](cachedCallCount),
+		submissions: map[generation]*task[*verify.Decision]{},
+	}
+	p.escalationCursor.indexEntries, p.withdrawalCursor.indexEntries = p.indexEscalations, p.indexWithdrawals
+	return p
+}
+
+// raiseIndex stores index for id, unless indexes has a later one.
+func (p *pipeline) raiseIndex(indexes *lru.Cache[callID, uint64], id callID, index uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if stored, isStored := indexes.Peek(id); !isStored || stored < index {
+		indexes.Add(id, index)
+	}
+}
+
+// removeIndex removes id from indexes, unless that has another index for it.
+func (p *pipeline) removeIndex(indexes *lru.Cache[callID, uint64], id callID, index uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if stored, _ := indexes.Peek(id); stored == index {
+		indexes.Remove(id)
 	}
 }

@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pilgrim-cloud/declog/client"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// The ledger denies only the claim of a withdrawn authorization. A call can get another one, for example once validators have evicted
+// its first key, so no request claims before this instance has indexed the withdrawals up to the request's latest entry.
+
+// checkWithdrawals is checkKnownWithdrawal after all entries up to authorization are indexed.
+func (e *exchange) checkWithdrawals(ctx context.Context, authorization *verify.Decision) error {
+	e.raiseKnownLogSize(authorization.Index + 1)
+	if err := e.advanceCursor(ctx, &e.withdrawalCursor); err != nil {
+		return fmt.Errorf("search for a withdrawal of the call: %w", err)
+	}
+	return e.checkKnownWithdrawal(ctx)
+}
+
+// checkKnownWithdrawal returns a refusal until the execute-by time of the call's latest withdrawn authorization.
+func (e *exchange) checkKnownWithdrawal(ctx context.Context) error {
+	id := e.call.computeID()
+	withdrawn, isIndexed := e.withdrawals.Get(id)
+	if !isIndexed {
+		return nil
+	}
+	authorization, err := e.cluster.GetByIndex(ctx, withdrawn)
+	if errors.Is(err, client.ErrNotFound) { // Retention has deleted it.
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("read the withdrawn authorization %d: %w", withdrawn, err)
+	}
+	answer, err := e.checkExecution(ctx, authorization)
+	if err != nil {
+		return err
+	}
+	switch denial := answer.Entry.GetClaim().GetDenial(); {
+	case e.ledgerTimeMs > authorization.GetExecuteBy().UnixMilli():
+		e.removeIndex(e.withdrawals, id, withdrawn)
+	case denial == pb.ClaimDenial_CLAIM_DENIAL_WITHDRAWN || denial == pb.ClaimDenial_CLAIM_DENIAL_LABELLED:
+		return e.answerDenial(ctx, authorization, answer)
+	}
+	return nil
+}
+
+func (p *pipeline) indexWithdrawals(ctx context.Context, firstIndex uint64) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, outcome := range []pb.Outcome{pb.Outcome_OUTCOME_WITHDRAWN, pb.Outcome_OUTCOME_LABELLED} {
+		group.Go(func() error {
+			for entry, err := range p.searchRecent(ctx, &pb.SearchQuery{Outcome: outcome}, firstIndex, retryWindow) {
+				if err == nil {
+					err = p.indexWithdrawal(ctx, entry.Entry.GetGovernance().GetAction())
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (p *pipeline) indexWithdrawal(ctx context.Context, action *pb.Action) error {
+	if action.GetWithdrawal() == nil && !action.GetLabel().GetHarmful() {
+		return nil
+	}
+	targetIndex := max(action.GetWithdrawal().GetEntryIndex(), action.GetLabel().GetEntryIndex())
+	target, err := p.cluster.GetByIndex(ctx, targetIndex)
+	if err == nil {
+		target, err = p.cluster.FollowEscalation(ctx, target)
+	}
+	if errors.Is(err, client.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("read the withdrawn entry %d: %w", targetIndex, err)
+	}
+	if g, isOwn := parseGeneration(target); isOwn && isAuthorization(target) && target.GetProposal().GetClient() == p.clientName {
+		p.raiseIndex(p.withdrawals, g.callID, target.Index)
+	}
+	return nil
+}
+
+func isAuthorization(decision *verify.Decision) bool {
+	return decision.Outcome == pb.Outcome_OUTCOME_COMMITTED || decision.Outcome == pb.Outcome_OUTCOME_RESOLVED_APPROVED
+}
