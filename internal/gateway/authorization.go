@@ -148,8 +148,8 @@ func (e *exchange) checkAuthorization(ctx context.Context, decision, authorizati
 		return err
 	}
 	denial := answer.Entry.GetClaim().GetDenial()
-	if isExpired := e.ledgerTimeMs > authorization.GetExecuteBy().UnixMilli(); isExpired && (denial != pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED || e.call.idempotencyKey == "") {
-		if e.call.idempotencyKey != "" && e.previous == nil { // The ledger forgets the claim of release 0.4 with its authorization.
+	if isExpired := e.ledgerTimeMs > authorization.GetExecuteBy().UnixMilli(); isExpired && (denial != pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED || e.call.isRecurring) {
+		if !e.call.isRecurring && e.previous == nil { // The ledger forgets the claim of release 0.4 with its authorization.
 			err = e.answerOwnClaim(ctx, authorization)
 		}
 		return cmp.Or(err, fmt.Errorf("%w: %w", errEnded, verify.ErrExpired))

@@ -18,14 +18,10 @@ import (
 //	none                                may claim
 //	a grant                             waits for the result, then answers unknown
 //	not sent, or an operator's failure  may claim
-//	any other result                    answers completed, unless it has no idempotency key and comes after call.repetitionDelay
+//	any other result                    answers completed, unless the call is recurring, or was rejected and has no idempotency key
 
-const (
-	// keylessRetryWindow is how long an equal MCP call without an idempotency key counts as a retry.
-	keylessRetryWindow = 5 * time.Minute
-	// maxRepeatedGrants bounds how often an idempotent call passes under one authorization.
-	maxRepeatedGrants = 8
-)
+// maxRepeatedGrants bounds how often an idempotent call passes under one authorization.
+const maxRepeatedGrants = 8
 
 var (
 	errNoResult = errors.New("claim has no result")
@@ -96,8 +92,8 @@ func (e *exchange) applyState(ctx context.Context, state claimState) error {
 		switch kind := last.GetClaim().GetKind(); {
 		case kind == pb.ClaimKind_CLAIM_KIND_ACQUIRE:
 			return e.examineOpenGrant(ctx, last)
-		case state.isDeleted && e.call.idempotencyKey != "":
-			return newClaimAnswer(statusUnknown, last, "an earlier request with this idempotency key has a result that retention has deleted; a new call needs a new key")
+		case state.isDeleted && !e.call.isRecurring:
+			return newClaimAnswer(statusUnknown, last, "an equal request has a result that retention has deleted%s", e.call.describeRepetition())
 		case e.isRetryOf(last):
 			return e.newCompletedAnswer(last)
 		}
@@ -114,13 +110,8 @@ func isUnexecutedResult(result *verify.Decision) bool {
 }
 
 func (e *exchange) isRetryOf(result *verify.Decision) bool {
-	if isUnexecutedResult(result) {
-		return false
-	} else if e.call.idempotencyKey != "" {
-		return true
-	}
 	isRejected := result.GetClaim().GetKind() == pb.ClaimKind_CLAIM_KIND_ABORTED
-	return !isRejected && e.call.repetitionDelay > 0 && e.getAge(result)-time.Since(e.arrivedAt) < e.call.repetitionDelay
+	return !isUnexecutedResult(result) && !e.call.isRecurring && (!isRejected || e.call.idempotencyKey != "")
 }
 
 // examineOpenGrant returns errRepeatable, or else an answer that wraps errNoResult.
@@ -230,10 +221,14 @@ func newUnknownAnswer(grant *verify.Decision, cause string) *answer {
 
 func (e *exchange) newCompletedAnswer(result *verify.Decision) *answer {
 	effect := map[pb.Outcome]string{pb.Outcome_OUTCOME_APPLIED: "as applied", pb.Outcome_OUTCOME_FAILED: "as failed"}[result.Outcome]
-	a := newClaimAnswer(statusCompleted, result,
-		"an earlier request has executed this call, so it was not forwarded again; entry %d records it %s", result.Index, cmp.Or(effect, "with an unknown effect"))
-	if e.call.idempotencyKey == "" {
-		a.Message += fmt.Sprintf("; to execute it once more, give it an idempotency key, or repeat it %v after that entry", e.call.repetitionDelay)
+	return newClaimAnswer(statusCompleted, result, "an earlier request has executed this call, so it was not forwarded again; entry %d records it %s at %s%s",
+		result.Index, cmp.Or(effect, "with an unknown effect"), time.UnixMilli(result.Entry.GetLedgerTimeMs()).UTC().Format(time.RFC3339), e.call.describeRepetition())
+}
+
+// describeRepetition is for a call that is not recurring. Of those, only an MCP call can lack a key.
+func (c *call) describeRepetition() string {
+	if c.idempotencyKey != "" {
+		return "; a new call needs a new idempotency key"
 	}
-	return a
+	return "; to execute it once more, give it an idempotency key in the argument " + keyArgument
 }

@@ -48,17 +48,35 @@ func TestEqualMCPCallWithoutAKeyIsARetry(t *testing.T) {
 	f.requireCounts(2, 2)
 }
 
-func TestRetryWindowAndCooldownFollowLedgerTime(t *testing.T) {
+// L10.
+func TestEqualCallIsARetryAtAnyAge(t *testing.T) {
 	t.Parallel()
 	const resultTimeMs = 1000 // The local clock is decades ahead.
 	result := &verify.Decision{Entry: &pb.Entry{LedgerTimeMs: resultTimeMs, Claim: &pb.ClaimRecord{Claim: &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_APPLIED}}}}
-	for age, expected := range map[time.Duration]bool{0: true, keylessRetryWindow - time.Second: true, keylessRetryWindow + time.Minute: false} {
-		e := &exchange{origin: origin{arrivedAt: time.Now()}, call: &call{repetitionDelay: keylessRetryWindow}, ledgerTimeMs: resultTimeMs + age.Milliseconds()}
+	for _, age := range []time.Duration{0, 6 * time.Minute, 365 * 24 * time.Hour} {
+		e := &exchange{origin: origin{arrivedAt: time.Now()}, call: &call{}, ledgerTimeMs: resultTimeMs + age.Milliseconds()}
 		requireEqual(t, e.getAge(result), age)
-		requireEqual(t, e.isRetryOf(result), expected)
+		requireEqual(t, e.isRetryOf(result), true)
 		e.call.idempotencyKey = "1"
 		requireEqual(t, e.isRetryOf(result), true)
 	}
+}
+
+func TestMCPClientRepeatsACallWithTheKeyArgument(t *testing.T) {
+	f := newMCPFixture(t, "")
+	for _, tool := range require.Value(f.session.ListTools(t.Context(), nil)).Tools {
+		requireEqual(t, strings.Contains(fmt.Sprint(tool.InputSchema), "declog_idempotency_key"), tool.Name == "write")
+	}
+	f.requireToolStatus(statusForwarded, "write", "approved", nil)
+	for _, step := range []struct {
+		key      any
+		expected status
+	}{{nil, statusCompleted}, {"", statusCompleted}, {1, statusInvalid}, {"1", statusForwarded}, {"1", statusCompleted}} {
+		result := require.Value(f.session.CallTool(t.Context(), &mcp.CallToolParams{Name: "write", Arguments: map[string]any{"name": "approved", "declog_idempotency_key": step.key}}))
+		requireEqual(t, result.Meta[metaStatus], any(string(step.expected)))
+	}
+	f.requireCounts(2, 2)
+	requireEqual(t, f.listForwarded()[1], f.listForwarded()[0])
 }
 
 func TestPausedInstanceDoesNotExecuteTheCallAgain(t *testing.T) {

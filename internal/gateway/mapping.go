@@ -32,10 +32,10 @@ type call struct {
 	change *pb.Change
 	// omittedArguments has all arguments if the change shows only some of them. It becomes an evidence item.
 	omittedArguments []byte
-	// idempotencyKey is the caller's own, or empty. With it, a repetition of a completed call is a retry too.
+	// idempotencyKey is the caller's own, or empty. Requests with equal changes and equal keys are one call.
 	idempotencyKey string
-	// repetitionDelay after its result, an equal call without idempotencyKey is a new change.
-	repetitionDelay time.Duration
+	// isRecurring makes an equal request after the result a new change. Only the webhook sets it: it executes nothing, and its callers have no key.
+	isRecurring bool
 	// effectTimeout, unless it is 0, is the time after the request's arrival in which the change can take effect without the gateway.
 	effectTimeout time.Duration
 	// isIdempotent lets an equal call pass under the same authorization within effectTimeout.

@@ -24,7 +24,8 @@ const (
 
 const mcpInstructions = `A decision log must authorize each call that changes something. An error that starts with "declog: pending" means that nothing ` +
 	`was executed yet: repeat exactly the same call later. After "declog: refused", report the stated cause, and do not reword the call. ` +
-	`After "declog: unknown" or "declog: completed", the call may have been executed, so do not achieve its effect in another way.`
+	`After "declog: unknown" or "declog: completed", the call may have been executed, so do not achieve its effect in another way. ` +
+	`Equal calls are executed once. To execute one again on purpose, give it a new value of the argument ` + keyArgument + `.`
 
 func getImplementation() *mcp.Implementation {
 	return &mcp.Implementation{Name: "declog-gateway", Version: version.Get()}
@@ -75,6 +76,7 @@ func listTools(e *exchange, upstream *mcpUpstream) (tools []*mcp.Tool, err error
 	defer cancel()
 	if err = e.admitCaller(); err == nil {
 		tools, err = upstream.listConfiguredTools(ctx)
+		upstream.addKeyArgument(tools)
 	}
 	if answer := e.finishExchange(err); answer != nil {
 		return nil, &jsonrpc.Error{Code: jsonrpc.CodeInternalError, Message: upstream.paths.maskAnswer(answer).Error()}
@@ -120,7 +122,7 @@ func executeToolCall(e *exchange, upstream *mcpUpstream, parameters *mcp.CallToo
 	if tool == nil {
 		return response, newAnswer(statusDenied, "tool %.128q is neither read-only nor mapped to a change in the gateway's configuration", parameters.Name)
 	}
-	input, err := parseArguments(parameters.Arguments)
+	input, key, err := parseToolCall(parameters)
 	if err != nil {
 		return response, err
 	}
@@ -128,15 +130,10 @@ func executeToolCall(e *exchange, upstream *mcpUpstream, parameters *mcp.CallToo
 	if err != nil {
 		return response, err
 	}
-	if key, hasKey := parameters.Meta[metaIdempotencyKey]; hasKey && mapped != nil {
-		if mapped.idempotencyKey, _ = key.(string); mapped.idempotencyKey == "" {
-			return response, newAnswer(statusInvalid, "_meta[%q] must be a string that is not empty", metaIdempotencyKey)
-		}
-	}
 	waitCtx, cancel := e.startWait()
 	defer cancel()
 	if mapped != nil { // A server that is down costs no proposal.
-		mapped.repetitionDelay = keylessRetryWindow
+		mapped.idempotencyKey = key
 		if err := upstream.checkServer(waitCtx); err != nil {
 			return response, err
 		}

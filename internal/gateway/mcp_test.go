@@ -16,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // mcpFixture has an MCP client that reaches a remote MCP server through a gateway.
@@ -187,7 +188,7 @@ func TestCallThatIsCanceledDuringItsHandshakeIsNotForwarded(t *testing.T) {
 	requireEqual(t, f.waitForResult(f.requireCounts(1, 0)[0].Index).GetClaim().GetKind(), pb.ClaimKind_CLAIM_KIND_UNSENT)
 }
 
-func TestCallWithoutAKeyRecursAfterRetentionHasDeletedItsResult(t *testing.T) {
+func TestCallNeedsANewKeyAfterRetentionHasDeletedItsResult(t *testing.T) {
 	f := newMCPFixture(t, "")
 	key := mcp.Meta{metaIdempotencyKey: "1"}
 	f.requireToolStatus(statusForwarded, "write", "approved-keyed", key)
@@ -195,6 +196,15 @@ func TestCallWithoutAKeyRecursAfterRetentionHasDeletedItsResult(t *testing.T) {
 	commits := f.requireCounts(2, 2)
 	f.cluster.firstRetainedIndex.Store(max(f.waitForResult(commits[0].Index).Index, f.waitForResult(commits[1].Index).Index) + 1)
 	requireText(t, f.requireToolStatus(statusUnknown, "write", "approved-keyed", key), "retention has deleted")
-	f.requireToolStatus(statusForwarded, "write", "approved", nil)
+	requireText(t, f.requireToolStatus(statusUnknown, "write", "approved", nil), "give it an idempotency key")
+	f.requireToolStatus(statusForwarded, "write", "approved", key)
 	f.requireCounts(3, 3)
+}
+
+func TestAdmissionRecursAfterRetentionHasDeletedItsResult(t *testing.T) {
+	t.Parallel()
+	result := &verify.Decision{Entry: &pb.Entry{Claim: &pb.ClaimRecord{Claim: &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_ENDED}}}}
+	e := &exchange{call: &call{isRecurring: true}}
+	require.NoError(t, e.applyState(t.Context(), claimState{answer: result, last: result, isDeleted: true}))
+	requireEqual(t, e.previous, result)
 }

@@ -90,10 +90,10 @@ func (e *exchange) answerObservation(ctx context.Context, observation *verify.De
 		hasClaimID := err == nil && slices.ContainsFunc(evidence.ListItems(), func(item bundle.Item) bool {
 			return item.Name == callItemName && gjson.GetBytes(item.Content, "claim_id").Exists()
 		})
-		if !hasClaimID && e.call.idempotencyKey == "" {
+		if !hasClaimID && e.call.isRecurring {
 			return errEnded
 		} else if !hasClaimID {
-			return newEntryAnswer(statusUnknown, observation, "an earlier request with this idempotency key may have been executed without a claim, so the call is not forwarded again")
+			return newEntryAnswer(statusUnknown, observation, "an equal request may have been executed without a claim, so the call is not forwarded again%s", e.call.describeRepetition())
 		}
 	}
 	return cmp.Or(e.checkObserved(ctx), errEnded)

@@ -107,6 +107,7 @@ func (w *webhook) admitRequest(e *exchange, request *admissionv1.AdmissionReques
 		if isStep, err := e.admitLaterStep(newReview(w.cluster, request), mapped); isStep || err != nil {
 			return err
 		}
+		mapped.isRecurring = true
 		// A deletion names its object's UID, so a second admission of it can have no further effect.
 		mapped.effectTimeout, mapped.isIdempotent = w.requestTimeout, request.Operation == admissionv1.Delete && len(request.OldObject.Raw) > 0
 	}
