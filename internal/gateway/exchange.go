@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -18,6 +17,8 @@ const maxResendDelay = 2 * time.Second
 // errNotSent marks the failure of a forwardFunc that the upstream server cannot have acted on.
 var errNotSent = errors.New("the call was not sent to the upstream server")
 
+var errWaitEnded = errors.New("wait_seconds, or the wait of the header Prefer, ended before its first byte could be written")
+
 // forwardFunc sends a call to the upstream server once. After any error but errNotSent, its effect is unknown.
 type forwardFunc func(ctx context.Context) (outcome, error)
 
@@ -29,6 +30,8 @@ type exchange struct {
 	tasks   sync.WaitGroup
 	times   stepTimes
 	call    *call
+	// runningCall is nil except for an MCP call.
+	runningCall *runningCall
 	// evidence is the latest that this request has collected, or nil if that is outdated.
 	evidence *bundle.Bundle
 	// authorization is the commit or approval that this request has claimed, and grant the entry of that claim.
@@ -75,10 +78,10 @@ func (e *exchange) executeCall(c *call, forward forwardFunc) error {
 		return err
 	}
 	result, err := e.forwardCall(context.WithoutCancel(e.connection), waitCtx, func(ctx context.Context) (outcome, error) { // Canceling it would leave its effect unknown.
-		if err := waitCtx.Err(); err != nil { // The caller has left, or this process was paused.
-			return outcome{}, fmt.Errorf("%w: %w", errNotSent, err)
+		if err := e.checkWait(); err != nil {
+			return outcome{}, err
 		}
-		return forward(context.WithValue(ctx, writeCheckKey{}, e.checkCanceled))
+		return forward(context.WithValue(ctx, writeCheckKey{}, writeCheck{checkLog: e.checkCanceled, checkLocal: e.checkWait}))
 	})
 	switch {
 	case errors.Is(err, errNotSent):

@@ -62,7 +62,8 @@ func (g *Gateway) addMCPServer(name string, config ServerConfig) error {
 	})
 	// DNS rebinding gains nothing without a token, and the protection against it would refuse a proxy on the same host.
 	options := &mcp.StreamableHTTPOptions{Stateless: true, JSONResponse: true, DisableLocalhostProtection: true, MaxRequestBodyBytes: maxRequestBytes}
-	g.addRoute("mcp/"+name, "", &cancelHandler{next: mcp.NewStreamableHTTPHandler(func(*http.Request) *mcp.Server { return server }, options)})
+	handler := mcp.NewStreamableHTTPHandler(func(*http.Request) *mcp.Server { return server }, options)
+	g.addRoute("mcp/"+name, "", &cancelHandler{next: handler, calls: map[*runningCall]struct{}{}})
 	return nil
 }
 
@@ -123,6 +124,9 @@ func executeToolCall(e *exchange, upstream *mcpUpstream, parameters *mcp.CallToo
 		return response, newAnswer(statusDenied, "tool %.128q is neither read-only nor mapped to a change in the gateway's configuration", parameters.Name)
 	}
 	input, key, err := parseToolCall(parameters)
+	if err == nil {
+		err = e.bindRunningCall(parameters)
+	}
 	if err != nil {
 		return response, err
 	}

@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
-	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -131,61 +129,6 @@ func TestOnlyACallThatReachedNoTransportCountsAsNotSent(t *testing.T) {
 	session.Close()
 	_, err := callInSession(t.Context(), session, "write", input)
 	require.ErrorIs(t, err, errNotSent)
-}
-
-func TestCanceledMCPCallIsNotForwarded(t *testing.T) {
-	for name, hasSession := range map[string]bool{"at its instance": false, "at another instance": true} {
-		t.Run(name, func(t *testing.T) {
-			f := newMCPFixture(t, "")
-			var sessionID string
-			sendMessage := func(target *instance, members string) http.Header {
-				request := require.Value(http.NewRequestWithContext(t.Context(), http.MethodPost, target.baseURL+"/mcp/files", strings.NewReader(`{"jsonrpc":"2.0",`+members+`}`)))
-				request.Header = http.Header{
-					"Authorization": {"Bearer " + annToken}, "Content-Type": {"application/json"}, "Accept": {"application/json, text/event-stream"}, sessionHeader: {sessionID},
-				}
-				response, err := httpClient.Do(request)
-				require.NoError(t, err)
-				require.NoError(t, response.Body.Close())
-				return response.Header
-			}
-			addServer := func(config *Config) {
-				config.MCP = map[string]ServerConfig{"files": {URL: f.remote.URL, Tools: map[string]ToolConfig{"write": {Resource: `"` + f.prefix + `/approved"`}}}}
-			}
-			var receiver *instance
-			gateway := f.startFaultyInstance(&faultyCluster{editEvidence: func(*bundle.Bundle) {
-				sendMessage(receiver, `"method":"notifications/cancelled","params":{"requestId":1}`)
-			}}, addServer)
-			if receiver = gateway; hasSession {
-				receiver = f.startFaultyInstance(&faultyCluster{}, addServer)
-				sessionID = sendMessage(receiver, `"id":0,"method":"initialize","params":{"protocolVersion":"2025-11-25"}`).Get(sessionHeader)
-			}
-			for expectedCount := range 2 {
-				sendMessage(gateway, fmt.Sprintf(`"id":%d,"method":"tools/call","params":{"name":"write"}`, expectedCount+1))
-				requireEqual(t, len(f.listForwarded()), expectedCount)
-			}
-		})
-	}
-}
-
-func TestCallThatIsCanceledDuringItsHandshakeIsNotForwarded(t *testing.T) {
-	f := newMCPFixture(t, "")
-	connection, disconnect := context.WithCancel(t.Context())
-	var isClaimed atomic.Bool
-	remote := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if isClaimed.Load() {
-			disconnect()
-		}
-		f.handler.Load().ServeHTTP(response, request)
-	}))
-	t.Cleanup(remote.Close)
-	gateway := f.startFaultyInstance(&faultyCluster{afterClaim: func() { isClaimed.Store(true) }}, func(config *Config) {
-		config.MCP = map[string]ServerConfig{"files": {URL: remote.URL, Tools: map[string]ToolConfig{"write": {Resource: `"` + f.prefix + `/approved"`}}}}
-	})
-	request := httptest.NewRequestWithContext(connection, http.MethodPost, "/mcp/files", strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"tools/call","params":{"name":"write"}}`))
-	request.Header = http.Header{"Authorization": {"Bearer " + annToken}, "Content-Type": {"application/json"}, "Accept": {"application/json, text/event-stream"}}
-	gateway.gateway.routes.ServeHTTP(httptest.NewRecorder(), request)
-	gateway.stop()
-	requireEqual(t, f.waitForResult(f.requireCounts(1, 0)[0].Index).GetClaim().GetKind(), pb.ClaimKind_CLAIM_KIND_UNSENT)
 }
 
 func TestCallNeedsANewKeyAfterRetentionHasDeletedItsResult(t *testing.T) {

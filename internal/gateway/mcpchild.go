@@ -126,6 +126,19 @@ func findResponseID(line []byte) (id jsonrpc.ID, isFound bool) {
 	return id, false
 }
 
+// cancelIfLateKey has the func() that Write calls once the earlier messages are written.
+type cancelIfLateKey struct{}
+
+// prepareChildCall returns a context that ends if the local part of its writeCheck fails at the write. Any other error of Write would end the child's other calls.
+func prepareChildCall(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	return context.WithValue(ctx, cancelIfLateKey{}, func() {
+		if check, isSet := ctx.Value(writeCheckKey{}).(writeCheck); isSet && check.checkLocal() != nil {
+			cancel()
+		}
+	}), cancel
+}
+
 // Write completes a line that it has begun even after ctx has ended, because a part of one would corrupt the next message.
 func (c *childConnection) Write(ctx context.Context, message jsonrpc.Message) error {
 	line, err := jsonrpc.EncodeMessage(message)
@@ -137,12 +150,17 @@ func (c *childConnection) Write(ctx context.Context, message jsonrpc.Message) er
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	request, isRequest := message.(*jsonrpc.Request)
+	isCall := isRequest && request.IsCall()
+	if cancelIfLate, isSet := ctx.Value(cancelIfLateKey{}).(func()); isSet && isCall {
+		cancelIfLate()
+	}
 	if err := c.checkWritable(ctx); err != nil {
 		<-c.writeSlot
 		return err
 	}
 	markWritten(ctx)
-	if request, isRequest := message.(*jsonrpc.Request); isRequest && request.IsCall() && getResponseCopy(ctx) != nil {
+	if isCall && getResponseCopy(ctx) != nil {
 		c.responseCopies.Store(request.ID, getResponseCopy(ctx))
 		context.AfterFunc(ctx, func() { c.responseCopies.Delete(request.ID) })
 	}

@@ -223,6 +223,16 @@ func (u *mcpUpstream) checkServer(ctx context.Context) error {
 	return check.err
 }
 
+// skipNextCheck follows a handshake that took the rest of a request's wait, so that the retry needs only one.
+func (u *mcpUpstream) skipNextCheck() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.check == nil {
+		u.check = newServerCheck(u.pipeline.lifetime)
+	}
+	u.check.setResult(nil)
+}
+
 func (u *mcpUpstream) getChildSession(ctx context.Context) (*mcp.ClientSession, error) {
 	u.mutex.Lock()
 	if u.connection == nil {
@@ -309,16 +319,22 @@ func (u *mcpUpstream) callTool(ctx context.Context, name string, input arguments
 	defer cancel()
 	sessionCtx := context.WithValue(ctx, writeCheckKey{}, nil)
 	err = u.useSession(sessionCtx, func(session *mcp.ClientSession) error {
-		if !u.isRemote { // An error of a child's transport would end its other calls.
+		ctx := ctx
+		if !u.isRemote {
 			if err := checkBeforeWrite(ctx); err != nil {
 				return err
 			}
+			var cancel context.CancelFunc
+			ctx, cancel = prepareChildCall(ctx)
+			defer cancel()
 		} else if session.InitializeResult().ProtocolVersion >= parameterHeadersVersion {
 			if _, err := u.listSessionTools(sessionCtx, session); err != nil {
 				return fmt.Errorf("%w: %w", errNotSent, err)
 			}
 		}
-		response, err = callInSession(ctx, session, name, input)
+		if response, err = callInSession(ctx, session, name, input); errors.Is(err, errWaitEnded) {
+			u.skipNextCheck()
+		}
 		return err
 	})
 	return response, err

@@ -18,8 +18,10 @@ type origin struct {
 	// connection ends when the caller disconnects.
 	connection context.Context
 	arrivedAt  time.Time
-	// sessionCalls has the request's MCP calls, if another instance can receive their cancellation.
-	sessionCalls []*runningCall
+	// arrivalLogSize is at most the size that the log had at arrivedAt.
+	arrivalLogSize uint64
+	// runningCalls has the request's MCP calls.
+	runningCalls map[callSignature]*runningCall
 	// waitTime after arrivedAt, a call that is not forwarded gets an answer.
 	waitTime time.Duration
 }
@@ -36,7 +38,7 @@ func (g *Gateway) addRoute(server, suffix string, handler http.Handler) {
 	g.paths = append(g.paths, "/"+server)
 	g.routes.HandleFunc("/"+server+suffix, func(response http.ResponseWriter, request *http.Request) {
 		o := origin{pipeline: g.pipeline, server: server, connection: request.Context(), arrivedAt: time.Now(), waitTime: convertSeconds(g.config.WaitSeconds)}
-		o.idempotencyKeys = request.Header.Values("Idempotency-Key")
+		o.idempotencyKeys, o.arrivalLogSize = request.Header.Values("Idempotency-Key"), o.knownLogSize.Load()
 		var preferredSeconds float64
 		if _, err := fmt.Sscanf(request.Header.Get("Prefer"), "wait=%f", &preferredSeconds); err == nil && preferredSeconds > 0 {
 			o.waitTime = convertSeconds(min(preferredSeconds, g.config.WaitSeconds))
@@ -55,4 +57,15 @@ func (g *Gateway) addRoute(server, suffix string, handler http.Handler) {
 // startWait returns the context of the steps before the forwarding.
 func (o *origin) startWait() (context.Context, context.CancelFunc) {
 	return context.WithDeadline(o.connection, o.arrivedAt.Add(o.waitTime))
+}
+
+// checkWait returns errNotSent if the caller has left or the wait has ended. It reads the clocks, because the timer of a context
+// can fire late after a pause of the process, and the monotonic clock stands still while the machine is suspended.
+func (o *origin) checkWait() error {
+	if err := o.connection.Err(); err != nil {
+		return fmt.Errorf("%w: %w", errNotSent, err)
+	} else if max(time.Since(o.arrivedAt), time.Since(o.arrivedAt.Round(0))) >= o.waitTime {
+		return fmt.Errorf("%w: %w", errNotSent, errWaitEnded)
+	}
+	return nil
 }

@@ -21,6 +21,8 @@ type outcome struct {
 	note string
 }
 
+var unsentOutcome = outcome{kind: pb.ClaimKind_CLAIM_KIND_UNSENT, note: "not forwarded"}
+
 func buildResult(grant *verify.Decision, result outcome) client.ExclusiveClaim {
 	claim := grant.GetClaim()
 	return client.ExclusiveClaim{Kind: result.kind, ClaimID: claim.GetClaimId(), EntryIndexes: claim.GetEntryIndexes(), PreviousIndex: new(grant.Index), Note: result.note}
@@ -31,7 +33,7 @@ func (e *exchange) recordUnforwarded(grant, previous *verify.Decision) {
 	if previous != nil && previous.GetClaim().GetKind() == pb.ClaimKind_CLAIM_KIND_ACQUIRE {
 		e.recordOutcome(grant, outcome{kind: pb.ClaimKind_CLAIM_KIND_ENDED, note: "forwarded by an earlier request"})
 	} else {
-		e.recordOutcome(grant, outcome{kind: pb.ClaimKind_CLAIM_KIND_UNSENT, note: "not forwarded"})
+		e.recordOutcome(grant, unsentOutcome)
 	}
 }
 
@@ -60,7 +62,10 @@ func (e *exchange) submitResult(grant *verify.Decision, result outcome) {
 	}
 	if err != nil {
 		e.reportUnrecorded(grant, fmt.Errorf("record %v with the note %q: %w", result.kind, result.note, err))
-	} else if err := answer.CheckAccepted(); errors.Is(err, verify.ErrNotClaimed) && e.call.effectTimeout == 0 {
+		return
+	}
+	e.raiseKnownLogSize(answer.Index + 1)
+	if err := answer.CheckAccepted(); errors.Is(err, verify.ErrNotClaimed) && e.call.effectTimeout == 0 {
 		e.logger.Warn("claim already has a result", "claim_id", grant.GetClaim().GetClaimId(), "kind", result.kind, "note", result.note, "error", err)
 	}
 }

@@ -87,12 +87,18 @@ func newUpstreamClient(config *Config, server ServerConfig) (*upstreamClient, er
 	return &upstreamClient{Client: client, origin: (&url.URL{Scheme: baseURL.Scheme, Host: baseURL.Host}).String(), baseURL: baseURL}, nil
 }
 
-// writeCheckKey has the func() error that must pass between the last handshake of a call and its first byte.
+// writeCheckKey has the writeCheck of a claimed call.
 type writeCheckKey struct{}
 
+// writeCheck must pass between the last handshake of a call and its first byte.
+type writeCheck struct {
+	// checkLog can add an entry, and ends with checkLocal, which does not block.
+	checkLog, checkLocal func() error
+}
+
 func checkBeforeWrite(ctx context.Context) error {
-	if checkWrite, isSet := ctx.Value(writeCheckKey{}).(func() error); isSet {
-		return checkWrite()
+	if check, isSet := ctx.Value(writeCheckKey{}).(writeCheck); isSet {
+		return check.checkLog()
 	}
 	return nil
 }
