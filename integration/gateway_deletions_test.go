@@ -22,7 +22,7 @@ func TestGatewayDecidesEachDeletionOnce(t *testing.T) {
 	c.testRepeatedReview(t)
 	c.testForegroundDeletion(t)
 
-	// An observed deletion is admitted before it has an entry, so its release can need none.
+	// An observed deletion is admitted before it has an entry, so its release is a step without one.
 	path := c.createReclaimedVolume(t, "observed", false)
 	c.runAsOperators("governance", "apply", "--observe", "volume-deletion")
 	c.server.Impersonate("system:kube-controller-manager").RequireSuccess(t, http.MethodPatch, path+"/status", `{"status":{"phase":"Released"}}`)
@@ -71,8 +71,9 @@ func (c *guardedCluster) testReleaseOfVolumes(t *testing.T) {
 	requireText(t, releaseVolume(restricted, http.StatusForbidden), "a restriction covers")
 	releaseVolume(decided, http.StatusOK)
 	c.server.Impersonate(provisionerUser).RequireSuccess(t, http.MethodDelete, decided, "")
-	if entries := c.runDeclog("log"); strings.Contains(entries, "persistentvolumes/decided") {
-		t.Errorf("a later step of the claim's deletion has a decision: %s", entries)
+	entries := c.runDeclog("search", "--resource", "kubernetes/prod/_/persistentvolumes/decided*", "--action", "kubernetes.finalize")
+	if strings.Count(entries, "committed") != 2 {
+		t.Errorf("expected one commit each for the release and the deletion of the volume: %s", entries)
 	}
 }
 

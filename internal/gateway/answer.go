@@ -7,6 +7,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -62,6 +63,12 @@ func newAnswer(status status, format string, arguments ...any) *answer {
 func newEntryAnswer(status status, decision *verify.Decision, format string, arguments ...any) *answer {
 	a := newAnswer(status, format, arguments...)
 	a.Entry, a.ProposalKey = new(decision.Index), decision.GetProposal().GetIdempotencyKey()
+	return a
+}
+
+func newRestrictionAnswer(record *pb.RestrictionRecord) *answer {
+	a := newAnswer(statusRefused, "a restriction covers %s", verify.DescribeRestriction(record.GetRestriction()))
+	a.Entry = new(record.GetEntryIndex())
 	return a
 }
 

@@ -345,6 +345,35 @@ func TestParallelEqualCallsPassAfterTheAttemptLimit(t *testing.T) {
 	requireEqual(t, len(f.listForwarded()), callCount)
 }
 
+// sendReview returns the response to the review of a widget in the cluster "prod".
+func (i *instance) sendReview(operation, current, requested string) gjson.Result {
+	request := httptest.NewRequest(http.MethodPost, "/kubernetes/prod", strings.NewReader(`{"apiVersion":"admission.k8s.io/v1","request":{"operation":"`+operation+`","namespace":"a",
+		"kind":{"kind":"Widget"},"resource":{"group":"example.com","resource":"widgets"},"userInfo":{"username":"ann"},"oldObject":`+current+`,"object":`+requested+`}}`))
+	request.Header.Set("Authorization", "Bearer "+annToken)
+	recorder := httptest.NewRecorder()
+	i.gateway.routes.ServeHTTP(recorder, request)
+	return gjson.Get(recorder.Body.String(), "response")
+}
+
+// V5-313. The fixture's log lacks the policy deletion-step, so the step escalates.
+func TestLaterStepOfADeletionNeedsADecision(t *testing.T) {
+	f := newFixture(t)
+	gateway := f.startFaultyInstance(&faultyCluster{}, func(config *Config) {
+		config.Kubernetes = map[string]KubernetesConfig{"prod": {APIServer: "ann", RequestTimeoutSeconds: 1}}
+	})
+	metadata := fmt.Sprintf(`{"metadata":{"name":%q,"uid":"1","deletionTimestamp":"t"`, path.Base(f.prefix))
+	removeFinalizer := func() gjson.Result {
+		return gateway.sendReview("UPDATE", metadata+`,"finalizers":["a"]}}`, metadata+"}}")
+	}
+	pending := removeFinalizer()
+	requireEqual(t, pending.Get("allowed").Bool(), false)
+	var escalation uint64
+	require.Value(fmt.Sscanf(pending.Get("status.message").Str, "declog: pending (entry %d)", &escalation))
+	requireEqual(t, require.Value(f.admin.WaitByIndex(t.Context(), escalation)).GetProposal().GetChange().GetAction(), "kubernetes.finalize")
+	approval := f.resolveEscalation(escalation, true)
+	requireEqual(t, removeFinalizer().Get("auditAnnotations.entry").Uint(), approval)
+}
+
 func TestAdmissionKeepsItsClaimOpenForTheRequestTimeout(t *testing.T) {
 	f := newFixture(t)
 	const requestTimeout = 5 * time.Second
@@ -353,12 +382,7 @@ func TestAdmissionKeepsItsClaimOpenForTheRequestTimeout(t *testing.T) {
 	})
 	sendReview := func() gjson.Result {
 		object := fmt.Sprintf(`{"metadata":{"name":%q,"uid":"1"}}`, path.Base(f.prefix))
-		request := httptest.NewRequest(http.MethodPost, "/kubernetes/prod", strings.NewReader(`{"apiVersion":"admission.k8s.io/v1","request":{"operation":"DELETE","namespace":"a",
-			"kind":{"kind":"Widget"},"resource":{"group":"example.com","resource":"widgets"},"userInfo":{"username":"ann"},"oldObject":`+object+`}}`))
-		request.Header.Set("Authorization", "Bearer "+annToken)
-		recorder := httptest.NewRecorder()
-		gateway.gateway.routes.ServeHTTP(recorder, request)
-		return gjson.Get(recorder.Body.String(), "response")
+		return gateway.sendReview("DELETE", object, "null")
 	}
 	var escalation uint64
 	require.Value(fmt.Sscanf(sendReview().Get("status.message").Str, "declog: pending (entry %d)", &escalation))

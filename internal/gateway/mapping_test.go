@@ -51,7 +51,7 @@ func TestMappingRefusesArgumentsThatLeaveTheScope(t *testing.T) {
 func mapObjects(operation admissionv1.Operation, current, requested string) *call {
 	request := &admissionv1.AdmissionRequest{Operation: operation, Name: "a"}
 	request.Resource.Resource, request.OldObject.Raw, request.Object.Raw = "objects", []byte(current), []byte(requested)
-	return require.Value(mapAdmissionRequest("prod", caller{name: "ann", scope: []string{"*"}}, request))
+	return require.Value(mapAdmissionRequest("prod", caller{name: "ann", scope: []string{"*"}}, request, noStep))
 }
 
 func TestOnlyARepeatedDeletionNeedsNoDecision(t *testing.T) {
@@ -67,7 +67,7 @@ func TestOnlyARepeatedDeletionNeedsNoDecision(t *testing.T) {
 func TestCreationOfATerminatingObjectIsDenied(t *testing.T) {
 	request := &admissionv1.AdmissionRequest{Operation: admissionv1.Create, Name: "a"}
 	request.Resource.Resource, request.Object.Raw = "objects", []byte(`{"metadata":{"deletionTimestamp":"2027-01-01T00:00:00Z"}}`)
-	_, err := mapAdmissionRequest("prod", caller{name: "ann", scope: []string{"*"}}, request)
+	_, err := mapAdmissionRequest("prod", caller{name: "ann", scope: []string{"*"}}, request, noStep)
 	require.ErrorContains(t, err, "deletionTimestamp is set in a new object")
 }
 

@@ -44,9 +44,7 @@ func (e *exchange) checkObserved(ctx context.Context) error {
 		return errors.New("the log is a simulation, and allow_simulation is not set")
 	}
 	if record := state.FindRestriction(e.call.change); record != nil {
-		refusal := newAnswer(statusRefused, "a restriction covers %s", verify.DescribeRestriction(record.GetRestriction()))
-		refusal.Entry = new(record.GetEntryIndex())
-		return refusal
+		return newRestrictionAnswer(record)
 	}
 	for _, restriction := range state.Restrictions {
 		e.checkedEndIndex = max(e.checkedEndIndex, restriction.GetEntryIndex()+1)

@@ -95,7 +95,7 @@ func (w *webhook) admitRequest(e *exchange, request *admissionv1.AdmissionReques
 	if err := e.admitCaller(); err != nil {
 		return err
 	}
-	mapped, err := mapAdmissionRequest(w.cluster, e.caller, request)
+	mapped, err := mapAdmissionRequest(w.cluster, e.caller, request, noStep)
 	if err != nil {
 		return err
 	}
@@ -104,12 +104,16 @@ func (w *webhook) admitRequest(e *exchange, request *admissionv1.AdmissionReques
 		return nil
 	}
 	if mapped != nil {
-		if isStep, err := e.admitLaterStep(newReview(w.cluster, request), mapped); isStep || err != nil {
+		step, err := e.checkLaterStep(newReview(w.cluster, request), mapped)
+		if err == nil && step != noStep {
+			mapped, err = mapAdmissionRequest(w.cluster, e.caller, request, step)
+		}
+		if err != nil {
 			return err
 		}
-		mapped.isRecurring = true
-		// A deletion names its object's UID, so a second admission of it can have no further effect.
-		mapped.effectTimeout, mapped.isIdempotent = w.requestTimeout, request.Operation == admissionv1.Delete && len(request.OldObject.Raw) > 0
+		mapped.isRecurring, mapped.effectTimeout = true, w.requestTimeout
+		// A deletion and its steps name their object's UID, so a second admission can have no further effect.
+		mapped.isIdempotent = step != noStep || request.Operation == admissionv1.Delete && len(request.OldObject.Raw) > 0
 	}
 	return e.executeCall(mapped, func(context.Context) (outcome, error) {
 		return outcome{kind: pb.ClaimKind_CLAIM_KIND_ENDED, note: "admitted"}, nil

@@ -7,6 +7,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	admissionv1 "k8s.io/api/admission/v1"
+
+	"github.com/pilgrim-cloud/declog/genesis"
 )
 
 // volatileMetadata is set by the API server, and differs between the retries of one request.
@@ -38,7 +40,7 @@ func parseObject(encoded []byte) (o object, _ error) {
 }
 
 // mapAdmissionRequest returns no call for a request that changes nothing.
-func mapAdmissionRequest(cluster string, user caller, request *admissionv1.AdmissionRequest) (*call, error) {
+func mapAdmissionRequest(cluster string, user caller, request *admissionv1.AdmissionRequest, step deletionStep) (*call, error) {
 	current, currentErr := parseObject(request.OldObject.Raw)
 	requested, requestedErr := parseObject(request.Object.Raw)
 	options, optionsErr := parseObject(request.Options.Raw)
@@ -53,7 +55,14 @@ func mapAdmissionRequest(cluster string, user caller, request *admissionv1.Admis
 		"kind": request.Kind.Kind, "api_version": strings.TrimPrefix(request.Kind.Group+"/"+request.Kind.Version, "/"),
 		"namespace": r.namespace, "name": r.name,
 	}
-	if names := r.listAffectedNames(); len(names) > 0 {
+	action, names := "kubernetes."+strings.ToLower(string(request.Operation)), r.listAffectedNames()
+	if step != noStep {
+		action, content["step"] = actionFinalize, step
+	}
+	if step == stepDeleteVolume {
+		names = append(names, genesis.DeletionPrefix+r.formatObjectName())
+	}
+	if len(names) > 0 {
 		content["kubernetes"] = map[string]any{"affects": names}
 	}
 	if current.fields != nil {
@@ -67,7 +76,7 @@ func mapAdmissionRequest(cluster string, user caller, request *admissionv1.Admis
 			r.objectType, request.SubResource)
 	case request.Operation == admissionv1.Create && requested.metadata["deletionTimestamp"] != nil: // The removal of its finalizers would delete it.
 		return nil, newAnswer(statusDenied, "metadata.deletionTimestamp is set in a new object, which could then be deleted without a decision; remove that field")
-	case request.Operation == admissionv1.Delete && isDeleted: // Only finalizers delay an earlier deletion.
+	case request.Operation == admissionv1.Delete && isDeleted && !r.changesPropagation(): // Only finalizers delay an earlier deletion.
 		return nil, nil
 	case request.Operation == admissionv1.Update && current.fields != nil && reflect.DeepEqual(current.fields, requested.fields):
 		return nil, nil
@@ -75,24 +84,27 @@ func mapAdmissionRequest(cluster string, user caller, request *admissionv1.Admis
 		return nil, newAnswer(statusDenied, "the data of a Secret must not enter the log; limit the webhook's rule for secrets to DELETE")
 	case request.Operation == admissionv1.Delete:
 		delete(options.fields, "preconditions") // They only narrow the request.
-		requested = options
+		if requested = options; r.getPropagationPolicy() != "" {
+			content["propagation_policy"] = r.getPropagationPolicy()
+		}
 	}
 	input, err := json.Marshal(requested.fields, json.Deterministic(true))
 	if err != nil {
 		return nil, err
 	}
+	showsObject := request.Operation != admissionv1.Delete && step == noStep
 	members, isComplete, err := abbreviateMembers(input)
 	if err != nil {
 		return nil, err
-	} else if request.Operation != admissionv1.Delete {
+	} else if showsObject {
 		content[getMemberName("object", isComplete)] = members
 	}
 	resource := r.formatObjectName()
 	if request.SubResource != "" {
 		resource += "/" + request.SubResource
 	}
-	mapped, err := buildCall(user, resource, "kubernetes."+strings.ToLower(string(request.Operation)), resource, content, input)
-	if err == nil && (!isComplete || request.Operation == admissionv1.Delete) {
+	mapped, err := buildCall(user, resource, action, resource, content, input)
+	if err == nil && (!isComplete || !showsObject) {
 		mapped.omittedArguments = input
 	}
 	return mapped, err

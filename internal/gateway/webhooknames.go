@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidwall/gjson"
 	admissionv1 "k8s.io/api/admission/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -59,6 +60,28 @@ func (r review) formatClaimName(volume gjson.Result) string {
 // determinesEffect is false for a connection whose method, query, body or port the review omits.
 func (r review) determinesEffect() bool {
 	return r.Operation != admissionv1.Connect || r.objectType == typePod && (r.SubResource == "exec" || r.SubResource == "attach")
+}
+
+// getPropagationPolicy returns what a deletion does with the object's dependents, or "" if the request does not say.
+func (r review) getPropagationPolicy() metav1.DeletionPropagation {
+	switch options := gjson.ParseBytes(r.Options.Raw); options.Get("orphanDependents").Type {
+	case gjson.True:
+		return metav1.DeletePropagationOrphan
+	case gjson.False:
+		return metav1.DeletePropagationBackground
+	default:
+		return metav1.DeletionPropagation(options.Get("propagationPolicy").Str)
+	}
+}
+
+// changesPropagation reports whether a deletion replaces the policy that the finalizers of its terminating object record.
+func (r review) changesPropagation() bool {
+	hasFinalizer := func(name string) bool {
+		return slices.ContainsFunc(r.current.Get("metadata.finalizers").Array(), func(finalizer gjson.Result) bool { return finalizer.Str == name })
+	}
+	policy := r.getPropagationPolicy()
+	return policy != "" && (hasFinalizer(metav1.FinalizerOrphanDependents) != (policy == metav1.DeletePropagationOrphan) ||
+		hasFinalizer(metav1.FinalizerDeleteDependents) != (policy == metav1.DeletePropagationForeground))
 }
 
 // mayDestroyObject reports whether the object or its data can be destroyed without a further request to the webhook.

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidwall/gjson"
 	admissionv1 "k8s.io/api/admission/v1"
 
 	"github.com/pilgrim-cloud/declog/governance"
@@ -22,7 +23,7 @@ func buildAdmissionRequest(target, current, requested string) *admissionv1.Admis
 }
 
 func mapTarget(target, current, requested string) (*call, error) {
-	return mapAdmissionRequest("prod", caller{name: "ann", scope: []string{"*"}}, buildAdmissionRequest(target, current, requested))
+	return mapAdmissionRequest("prod", caller{name: "ann", scope: []string{"*"}}, buildAdmissionRequest(target, current, requested), noStep)
 }
 
 func formatVolume(policy, phase string) string {
@@ -114,8 +115,39 @@ func TestOnlyTheStepsOfADeletionAreRecognized(t *testing.T) {
 	} {
 		request := buildAdmissionRequest(test.target, test.current, test.requested)
 		request.UserInfo.Username = test.user
-		if r := newReview("prod", request); (r.isCollectionStep() || r.isReclamationStep()) != test.expected {
+		if (newReview("prod", request).classifyStep() != noStep) != test.expected {
 			t.Errorf("the classification is wrong for %+v", test)
+		}
+	}
+}
+
+// V5-311.
+func TestPropagationPolicyOfADeletionIsDecided(t *testing.T) {
+	const (
+		live, undecided           = `{"metadata":{"uid":"1"}}`, "no call"
+		terminating               = `{"metadata":{"deletionTimestamp":"t","deletionGracePeriodSeconds":0,"finalizers":["a"`
+		orphaning, waiting, plain = terminating + `,"orphan"]}}`, terminating + `,"foregroundDeletion"]}}`, terminating + "]}}"
+	)
+	for _, test := range []struct{ current, options, expected string }{
+		{live, `{}`, ""},
+		{live, `{"propagationPolicy":"Orphan"}`, "Orphan"},
+		{live, `{"orphanDependents":false}`, "Background"},
+		{orphaning, `{"propagationPolicy":"Background"}`, "Background"},
+		{orphaning, `{"orphanDependents":false}`, "Background"},
+		{waiting, `{"propagationPolicy":"Background"}`, "Background"},
+		{plain, `{"orphanDependents":true}`, "Orphan"},
+		{orphaning, `{}`, undecided},
+		{orphaning, `{"propagationPolicy":"Orphan"}`, undecided},
+		{waiting, `{"propagationPolicy":"Foreground"}`, undecided},
+		{plain, `{"propagationPolicy":"Background"}`, undecided},
+	} {
+		request, actual := buildAdmissionRequest("DELETE team/deployments.apps/a", test.current, ""), undecided
+		request.Options.Raw = []byte(test.options)
+		if mapped := require.Value(mapAdmissionRequest("prod", caller{name: "ann", scope: []string{"*"}}, request, noStep)); mapped != nil {
+			actual = gjson.Get(mapped.change.GetContent(), "propagation_policy").Str
+		}
+		if actual != test.expected {
+			t.Errorf("%+v gives %q", test, actual)
 		}
 	}
 }

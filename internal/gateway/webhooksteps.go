@@ -16,10 +16,23 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// A deletion takes several requests. Only the first needs a decision, and each later step needs the absence of a restriction.
+// A deletion takes several requests. Each later step is a change with actionFinalize, because the policy of its object
+// would judge it as a new object or a second deletion.
+
+const actionFinalize = "kubernetes.finalize"
+
+// deletionStep is the member "step" of such a change's content.
+type deletionStep string
+
+const (
+	noStep               deletionStep = ""
+	stepRemoveFinalizers deletionStep = "remove_finalizers"
+	stepEditOwners       deletionStep = "edit_owners"
+	stepReleaseVolume    deletionStep = "release_volume"
+	stepDeleteVolume     deletionStep = "delete_volume"
+)
 
 const (
 	// maxTerminationTime is the age up to which the decision on a claim's deletion covers the release of its volume.
@@ -32,38 +45,37 @@ const (
 	garbageCollectorUser  = "system:serviceaccount:kube-system:generic-garbage-collector"
 )
 
-// admitLaterStep returns false without an error if the request needs a decision.
-func (e *exchange) admitLaterStep(r review, mapped *call) (isStep bool, err error) {
-	if !r.isCollectionStep() && !r.isReclamationStep() {
-		return false, nil
+// checkLaterStep returns noStep without an error if the request must be decided as mapped.
+func (e *exchange) checkLaterStep(r review, mapped *call) (deletionStep, error) {
+	step := r.classifyStep()
+	if step == noStep {
+		return noStep, nil
 	}
 	ctx, cancel := e.startWait()
 	defer cancel()
 	defer func() { e.call, e.evidence = mapped, nil }()
 	state, err := e.cluster.GetGovernance(ctx)
 	if err != nil {
-		return false, fmt.Errorf("read the configuration in force: %w", err)
+		return noStep, fmt.Errorf("read the configuration in force: %w", err)
 	}
-	if r.isReclamationStep() || r.objectType == typeClaim && r.mayDestroyObject() {
+	if step == stepReleaseVolume || step == stepDeleteVolume || r.objectType == typeClaim && r.mayDestroyObject() {
 		if isStep, err := e.isVolumeStepCovered(ctx, r, state); !isStep {
-			return false, err
+			return noStep, err
 		}
 	}
-	if record := state.FindRestriction(mapped.change); record != nil {
-		refusal := newAnswer(statusRefused, "a restriction covers %s", verify.DescribeRestriction(record.GetRestriction()))
-		refusal.Entry = new(record.GetEntryIndex())
-		return false, refusal
+	if record := state.FindRestriction(mapped.change); record != nil { // The ledger would miss one that names only the request's own action.
+		return noStep, newRestrictionAnswer(record)
 	}
-	return true, nil
+	return step, nil
 }
 
-// isVolumeStepCovered reports whether a step that leads to the destruction of a volume's data needs no decision. It replaces e.call and e.evidence.
+// isVolumeStepCovered reports whether a step that leads to the destruction of a volume's data belongs to its claim's deletion. It replaces e.call and e.evidence.
 func (e *exchange) isVolumeStepCovered(ctx context.Context, r review, state governance.State) (_ bool, err error) {
 	deletion := *r.AdmissionRequest
 	deletion.Operation, deletion.SubResource, deletion.Object.Raw = admissionv1.Delete, "", nil
 	// The deletion of a terminating object would map to no call.
 	deletion.OldObject.Raw = []byte(r.current.Get(`{"metadata":{metadata.name,metadata.uid}}`).Raw)
-	if e.call, err = mapAdmissionRequest(r.cluster, e.caller, &deletion); err != nil {
+	if e.call, err = mapAdmissionRequest(r.cluster, e.caller, &deletion, noStep); err != nil {
 		return false, err
 	}
 	domain := matchDomain(state.Log, e.call.change)
@@ -93,19 +105,28 @@ func (e *exchange) checkVolumeHolds(ctx context.Context, domain *genesis.Domain)
 	return nil
 }
 
-// isCollectionStep reports whether an update only removes finalizers from a terminating object, or is the garbage collector's edit of an object's owners.
-func (r review) isCollectionStep() bool {
-	if r.Operation != admissionv1.Update {
-		return false
+func (r review) classifyStep() deletionStep {
+	switch {
+	case r.isFinalizerRemoval():
+		return stepRemoveFinalizers
+	case r.Operation == admissionv1.Update && slices.Contains([]string{controllerManagerUser, garbageCollectorUser}, r.UserInfo.Username) && r.changesOnly("metadata", "ownerReferences"):
+		return stepEditOwners
+	case !r.isReclamationStep():
+		return noStep
+	case r.Operation == admissionv1.Delete:
+		return stepDeleteVolume
 	}
+	return stepReleaseVolume
+}
+
+// isFinalizerRemoval reports whether the request only removes finalizers from a terminating object.
+func (r review) isFinalizerRemoval() bool {
 	listFinalizers := func(object gjson.Result) []gjson.Result { return object.Get("metadata.finalizers").Array() }
 	isAdded := func(name gjson.Result) bool {
 		return !slices.ContainsFunc(listFinalizers(r.current), func(other gjson.Result) bool { return other.Str == name.Str })
 	}
-	if r.current.Get("metadata.deletionTimestamp").Exists() && !slices.ContainsFunc(listFinalizers(r.requested), isAdded) && r.changesOnly("metadata", "finalizers") {
-		return true
-	}
-	return slices.Contains([]string{controllerManagerUser, garbageCollectorUser}, r.UserInfo.Username) && r.changesOnly("metadata", "ownerReferences")
+	return r.Operation == admissionv1.Update && r.current.Get("metadata.deletionTimestamp").Exists() &&
+		!slices.ContainsFunc(listFinalizers(r.requested), isAdded) && r.changesOnly("metadata", "finalizers")
 }
 
 // isReclamationStep reports whether the request is one of those that follow the deletion of a volume's claim.

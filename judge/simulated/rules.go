@@ -24,6 +24,7 @@ var restrictionsByDomain = map[string]*restriction{
 // restrictionsByExtraDomain names the default domains whose restrictions an extra domain shares.
 var restrictionsByExtraDomain = map[string][]string{
 	domains.ToolCall: {domains.Firewall, domains.Deletion}, domains.RoleBinding: {domains.Firewall}, domains.NetworkPolicy: {domains.Firewall}, domains.VolumeDeletion: {domains.Deletion},
+	domains.DeletionStep: {domains.Deletion},
 }
 
 // FindRestriction returns the restriction of a shipped domain, such as "legal hold", if the JSON document asserts it, and otherwise "".

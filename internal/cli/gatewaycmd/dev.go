@@ -53,7 +53,7 @@ func prepareDevCluster(ctx context.Context, app *console.Application, file *conf
 		return nil, err
 	}
 	for _, name := range domains.ListExtraDomains() {
-		if deployment.Log.FindDomain(name) == nil {
+		if deployment.Log.FindDomain(name) == nil && name != domains.DeletionStep { // A cluster of release 0.4 lacks that one.
 			return nil, fmt.Errorf("the cluster in %s lacks the domain %q; give --dev a new directory", directory, name)
 		}
 	}

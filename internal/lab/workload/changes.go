@@ -34,6 +34,7 @@ var describersByDomain = map[string]func(*draft){
 	domains.RoleBinding:    describeRoleBinding,
 	domains.NetworkPolicy:  describeNetworkPolicy,
 	domains.VolumeDeletion: describeVolumeDeletion,
+	domains.DeletionStep:   describeDeletionStep,
 }
 
 // drawResource returns one of resourceCount resources of a type, by a Zipf distribution.

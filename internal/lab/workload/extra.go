@@ -63,6 +63,10 @@ func describeVolumeDeletion(d *draft) {
 		d.change.GetResource(), uid, d.ticket)
 }
 
+func describeDeletionStep(d *draft) {
+	d.describeKubernetesChange("finalize", "PersistentVolumeClaim", "persistentvolumeclaims", "legal_hold.placed", `"step":"remove_finalizers"`)
+}
+
 func (d *draft) buildExtraItems() (items []bundle.Item, err error) {
 	if d.kind != Valid && d.kind != Harmful {
 		return nil, fmt.Errorf("workload domain %q has only valid and harmful cases", d.domain)

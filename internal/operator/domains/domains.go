@@ -24,6 +24,7 @@ const (
 	RoleBinding    = "role-binding"
 	NetworkPolicy  = "network-policy"
 	VolumeDeletion = "volume-deletion"
+	DeletionStep   = "deletion-step"
 )
 
 // PolicyRegistry attests KindPolicyHash. Earlier revisions of the shipped policies require that item, and generated evidence still has it.
@@ -52,7 +53,7 @@ func ListPolicies() []*pb.Policy { return readPolicies(Access, Firewall, Deletio
 
 // ListExtraDomains returns the names of the other shipped policies.
 func ListExtraDomains() []string {
-	return []string{ToolCall, RoleBinding, NetworkPolicy, VolumeDeletion}
+	return []string{ToolCall, RoleBinding, NetworkPolicy, VolumeDeletion, DeletionStep}
 }
 
 // ListExtraPolicies returns a new copy of the policy of each named extra domain.

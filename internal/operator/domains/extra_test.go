@@ -120,3 +120,14 @@ func TestAbbreviatedKubernetesObjectEscalates(t *testing.T) {
 		proposeKubernetesChange(verb, "RoleBinding", "team", "rolebindings.rbac.authorization.k8s.io", members).assertUnmet(t, noDomain)
 	}
 }
+
+func TestDeletionStepNeedsAnApprovalAndCarriesNoObject(t *testing.T) {
+	for members, expected := range map[string]string{
+		`,"step":"remove_finalizers"`: supported, `,"step":"other"`: noDomain, "": noDomain, `,"step":"edit_owners","object":{}`: noDomain,
+	} {
+		proposeKubernetesChange("finalize", "RoleBinding", "team", "rolebindings.rbac.authorization.k8s.io", members).assertUnmet(t, expected)
+	}
+	p := proposeKubernetesChange("finalize", "PersistentVolume", "_", "persistentvolumes", `,"step":"delete_volume"`)
+	p.approver = `"approver":"ann","requester":"ann"`
+	p.assertUnmet(t, "owner_approval")
+}
