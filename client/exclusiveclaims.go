@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -66,17 +67,28 @@ func (c *Client) RecordExclusiveResult(ctx context.Context, claimID string, isAp
 	} else if state.Entry.GetClaim().BlockingIndex == nil {
 		return nil, fmt.Errorf("%w: %q has no exclusive claim with claim ID %q; any other claim needs the certificate of its authorization", verify.ErrNotClaimed, c.name, claimID)
 	}
-	last, err := c.WaitByIndex(ctx, state.Entry.GetClaim().GetBlockingIndex())
-	if err != nil {
-		return nil, err
-	}
-	result := ExclusiveClaim{Kind: pb.ClaimKind_CLAIM_KIND_FAILED, ClaimID: claimID, EntryIndexes: last.GetClaim().GetEntryIndexes(), PreviousIndex: &last.Index, Note: note}
+	record := state.Entry.GetClaim()
+	result := ExclusiveClaim{Kind: pb.ClaimKind_CLAIM_KIND_FAILED, ClaimID: claimID, PreviousIndex: record.BlockingIndex, Note: note}
 	if isApplied {
 		result.Kind = pb.ClaimKind_CLAIM_KIND_APPLIED
 	}
-	if last.GetClaim().GetKind() == result.Kind {
-		return last, nil
+	if record.GetDenial() == pb.ClaimDenial_CLAIM_DENIAL_KEY_CLOSED { // An open grant is not read, because retention may have deleted it.
+		if last, err := c.GetByIndex(ctx, record.GetBlockingIndex()); err == nil && last.GetClaim().GetKind() == result.Kind {
+			return last, nil
+		} else if err != nil && !errors.Is(err, ErrNotFound) {
+			return nil, err
+		}
 	}
+	if record.GetDeniedIndex() == 0 { // The grant has no authorization, or that is entry 0.
+		if recorded, err := c.submitResult(ctx, result); !errors.Is(err, verify.ErrNotClaimed) {
+			return recorded, err
+		}
+	}
+	result.EntryIndexes = []uint64{record.GetDeniedIndex()}
+	return c.submitResult(ctx, result)
+}
+
+func (c *Client) submitResult(ctx context.Context, result ExclusiveClaim) (*verify.Decision, error) {
 	recorded, err := c.SubmitExclusiveClaim(ctx, result)
 	if err != nil {
 		return nil, err

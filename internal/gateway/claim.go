@@ -55,8 +55,10 @@ func (e *exchange) claimAuthorization(ctx context.Context, authorization *verify
 			}
 		case denial == pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_UNAPPLIED || denial == pb.ClaimDenial_CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED:
 			cause, _, _ = strings.Cut(answer.CheckAccepted().Error(), ";") // The rest is advice for the user of a gate.
-			if blockingIndex := answer.Entry.GetClaim().BlockingIndex; blockingIndex != nil && delay == firstPollDelay {
+			if blockingIndex := answer.Entry.GetClaim().BlockingIndex; blockingIndex != nil {
 				e.closeAbandonedClaim(ctx, *blockingIndex)
+			} else if e.hasWebhook {
+				e.closeAbandonedClaims(ctx)
 			}
 			waitForDelay(ctx, delay)
 			delay *= 3 // Each denial is an entry.

@@ -34,7 +34,7 @@ type claimState struct {
 	answer *verify.Decision
 	// last is the entry of the claim ID that caused a denial, or nil.
 	last *verify.Decision
-	// isDeleted means that retention has deleted that entry, which was a result. last then has only its index and its claim ID.
+	// isDeleted means that retention has deleted that entry. last then has only its index, its claim ID and whether it is a grant.
 	isDeleted bool
 }
 
@@ -71,9 +71,12 @@ func (p *pipeline) readState(ctx context.Context, answer *verify.Decision) (clai
 		return claimState{answer: answer}, nil
 	}
 	last, err := p.cluster.GetByIndex(ctx, record.GetBlockingIndex())
-	if errors.Is(err, client.ErrNotFound) && record.GetDenial() == pb.ClaimDenial_CLAIM_DENIAL_KEY_CLOSED && record.GetBlockingIndex() < p.cluster.SurveyValidators(ctx).GetFirstRetainedIndex() {
-		result := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_ENDED, ClaimId: record.GetClaim().GetClaimId()}
-		return claimState{answer: answer, last: &verify.Decision{Index: record.GetBlockingIndex(), Entry: &pb.Entry{Claim: &pb.ClaimRecord{Claim: result}}}, isDeleted: true}, nil
+	if errors.Is(err, client.ErrNotFound) && record.GetBlockingIndex() < p.cluster.SurveyValidators(ctx).GetFirstRetainedIndex() {
+		deleted := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_ENDED, ClaimId: record.GetClaim().GetClaimId()}
+		if record.GetDenial() == pb.ClaimDenial_CLAIM_DENIAL_KEY_OPEN {
+			deleted.Kind = pb.ClaimKind_CLAIM_KIND_ACQUIRE
+		}
+		return claimState{answer: answer, last: &verify.Decision{Index: record.GetBlockingIndex(), Entry: &pb.Entry{Claim: &pb.ClaimRecord{Claim: deleted}}}, isDeleted: true}, nil
 	}
 	if err == nil && last.GetClaim().GetClaimId() != record.GetClaim().GetClaimId() {
 		err = errors.New("it has another claim ID with the same fingerprint; use another idempotency key")

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -23,6 +24,7 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -298,6 +300,48 @@ func TestAbandonedClaimWithAnEffectTimeoutIsClosed(t *testing.T) {
 			requireEqual(t, f.findLastClaim(commit.Index).Outcome, pb.Outcome_OUTCOME_UNCONFIRMED)
 		})
 	}
+}
+
+// V5-242. A write of any resource in the directory outdates the evidence of the last call.
+func TestSeveralAbandonedClaimsOnOneKeyAreClosed(t *testing.T) {
+	f := newFixture(t)
+	crashed := f.startFaultyInstance(&faultyCluster{dropsClaims: true}, nil)
+	for _, name := range []string{"a", "b"} {
+		crashed.requireStatus(statusUnavailable, "PUT /files/approved/"+name)
+	}
+	commits := f.requireCounts(2, 0)
+	for _, commit := range commits {
+		admitted := &call{change: commit.GetProposal().GetChange(), effectTimeout: time.Nanosecond}
+		require.Value(f.admin.ClaimExclusively(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: admitted.getClaimID()}, commit, client.ExclusiveClaim{Note: admitted.getGrantNote()}))
+	}
+	signer := require.Value(signing.ReadKeyFile(filepath.Join(f.deployment.ClientDirectory, "attestors", "approval-service.key")))
+	gateway := f.startFaultyInstance(&faultyCluster{ledgerTimeMargin: -time.Second, editEvidence: func(evidence *bundle.Bundle) {
+		items := evidence.ListItems()
+		for offset, item := range items {
+			if item.Attestation != nil {
+				item.Attestation.DependsOn = append(item.Attestation.DependsOn, f.prefix+"/approved/*")
+				items[offset].Attestation = bundle.SignAttestation(f.admin.GetLog().ID, signer, item.Kind, item.Content, item.Attestation)
+			}
+		}
+		*evidence = *require.Value(bundle.New(items))
+	}}, func(config *Config) { config.Kubernetes = map[string]KubernetesConfig{"prod": {APIServer: "ann"}} })
+	gateway.requireStatus(statusForwarded, "PUT /files/approved/c", "Prefer: wait=40")
+	for _, commit := range commits {
+		requireEqual(t, f.findLastClaim(commit.Index).Outcome, pb.Outcome_OUTCOME_UNCONFIRMED)
+	}
+}
+
+// V5-240.
+func TestOpenClaimIsUnknownAfterRetentionHasDeletedItsGrant(t *testing.T) {
+	f := newFixture(t)
+	grant := f.findLastClaim(f.startFaultyInstance(&faultyCluster{dropsResults: true}, nil).requireStatus(statusForwarded, approvedCall).entry)
+	cluster := &faultyCluster{}
+	gateway := f.startFaultyInstance(cluster, nil)
+	cluster.firstRetainedIndex.Store(grant.Index + 1)
+	gateway.requireStatusAfterWait(statusUnknown, grant.GetClaim().GetClaimId(), approvedCall)
+	result := require.Value(f.admin.RecordExclusiveResult(t.Context(), grant.GetClaim().GetClaimId(), true, ""))
+	requireEqual(t, result.GetClaim().GetEntryIndexes()[0], grant.GetClaim().GetEntryIndexes()[0])
+	gateway.requireStatus(statusCompleted, approvedCall)
 }
 
 func TestUsedApprovalIsRefused(t *testing.T) {

@@ -52,6 +52,7 @@ type pipeline struct {
 	cluster          Cluster
 	clientName       string
 	allowsSimulation bool
+	hasWebhook       bool
 	limiter          *limiter
 	metrics          *metrics
 	logger           *slog.Logger
@@ -72,6 +73,7 @@ type pipeline struct {
 	// escalations has the index of a call's latest escalation, and withdrawals that of its latest withdrawn authorization. Both can outlast its idempotency key.
 	escalations, withdrawals           *lru.Cache[callID, uint64]
 	escalationCursor, withdrawalCursor logCursor
+	admissions                         openAdmissions
 	// knownLogSize is a lower bound of the log's size.
 	knownLogSize atomic.Uint64
 	// refusedFacts has the result of hashFacts by the index of a refusal.
@@ -83,13 +85,14 @@ type pipeline struct {
 
 func newPipeline(lifetime context.Context, config *Config, logger *slog.Logger) *pipeline {
 	p := &pipeline{
-		allowsSimulation: config.AllowSimulation, limiter: &limiter{limits: config.Limits, usages: map[string]*usage{}},
+		allowsSimulation: config.AllowSimulation, hasWebhook: len(config.Kubernetes) > 0, limiter: &limiter{limits: config.Limits, usages: map[string]*usage{}},
 		metrics: newMetrics(), logger: logger, lifetime: lifetime, shutdownTimeout: 2 * time.Minute, ledgerTimeMargin: time.Minute,
 		generations: newCache[callID, generation](cachedCallCount), escalations: newCache[callID, uint64](cachedEscalationCount),
 		withdrawals: newCache[callID, uint64](cachedEscalationCount), refusedFacts: newCache[uint64, signing.Digest](cachedCallCount),
 		submissions: map[generation]*task[*verify.Decision]{},
 	}
 	p.escalationCursor.indexEntries, p.withdrawalCursor.indexEntries = p.indexEscalations, p.indexWithdrawals
+	p.admissions.cursor.indexEntries, p.admissions.grants = p.indexAdmissions, map[string]*verify.Decision{}
 	return p
 }
 

@@ -46,6 +46,8 @@ func (e *exchange) checkKnownWithdrawal(ctx context.Context) error {
 		e.removeIndex(e.withdrawals, id, withdrawn)
 	case denial == pb.ClaimDenial_CLAIM_DENIAL_WITHDRAWN || denial == pb.ClaimDenial_CLAIM_DENIAL_LABELLED:
 		return e.answerDenial(ctx, authorization, answer)
+	case denial != pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED || !e.call.isRecurring: // The ledger reports an earlier cause, such as a suspension.
+		return newEntryAnswer(statusRefused, authorization, "entry %d is withdrawn by an operator", withdrawn)
 	}
 	return nil
 }

@@ -53,6 +53,14 @@ func getAuthorizationBits(claim *pb.Claim) uint32 {
 	return 0
 }
 
+// getAuthorizationIndex returns the latest index up to lastIndex that has authorizationBits, or 0 if the last grant has no authorization.
+func (e *execution) getAuthorizationIndex() uint64 {
+	if e.authorizationBits == 0 {
+		return 0
+	}
+	return e.lastIndex - (e.lastIndex-uint64(e.authorizationBits-1))%(acceptsResultFlag-1)
+}
+
 // findExecution returns nil if the claim's key is unused.
 func (l *Ledger) findExecution(claim *pb.Claim) *execution {
 	if !l.getRules().HasExecutionKeys {
@@ -223,6 +231,9 @@ func buildDenial(claim *pb.Claim, denial pb.ClaimDenial, blocking *execution) *p
 	}
 	if blocking != nil {
 		record.BlockingIndex = new(blocking.lastIndex)
+		if claim.GetKind() == pb.ClaimKind_CLAIM_KIND_QUERY && len(claim.GetEntryIndexes()) == 0 { // A result needs it, and retention may have deleted the grant.
+			record.DeniedIndex = blocking.getAuthorizationIndex()
+		}
 	}
 	return record
 }

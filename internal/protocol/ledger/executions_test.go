@@ -153,3 +153,18 @@ func TestWithdrawalIsReportedAfterARecordedFailure(t *testing.T) {
 	failure := h.requireExclusive(accepted, pb.ClaimKind_CLAIM_KIND_FAILED, grant, index)
 	h.requireExclusive(pb.ClaimDenial_CLAIM_DENIAL_WITHDRAWN, queryKind, failure, index)
 }
+
+// V5-240.
+func TestQueryNamesTheAuthorizationOfTheLastGrant(t *testing.T) {
+	h := newExecutionHarness(t)
+	h.commitProposal()
+	authorization := h.commitProposal()
+	h.requireExclusive(accepted, acquireKind, nil, authorization)
+	h.queueClaims(2, h.signExclusiveClaim(queryKind, proposerName, nil))
+	entries := h.executeBlock(0).Entries
+	requireEqual(t, "denied_index", entries[len(entries)-1].Entry.GetClaim().GetDeniedIndex(), authorization)
+	for _, index := range []uint64{0, acceptsResultFlag - 2, acceptsResultFlag - 1, 1 << 40} {
+		last := &execution{lastIndex: index + 1000, authorizationBits: getAuthorizationBits(&pb.Claim{EntryIndexes: []uint64{index}})}
+		requireEqual(t, "authorization", last.getAuthorizationIndex(), index)
+	}
+}

@@ -412,7 +412,7 @@ type ClaimRecord struct {
 	Claim *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
 	// Unspecified if the claim is granted or the result is recorded.
 	Denial ClaimDenial `protobuf:"varint,2,opt,name=denial,proto3,enum=declog.v1.ClaimDenial" json:"denial,omitempty"`
-	// The element of entry_indexes that the denial concerns.
+	// The element of entry_indexes that the denial concerns. For a query without one, the authorization of its claim ID's last grant, if that has one.
 	DeniedIndex uint64 `protobuf:"varint,3,opt,name=denied_index,json=deniedIndex,proto3" json:"denied_index,omitempty"`
 	// Index of the entry that withdrew it, if that is known.
 	WithdrawalIndex *uint64 `protobuf:"varint,4,opt,name=withdrawal_index,json=withdrawalIndex,proto3,oneof" json:"withdrawal_index,omitempty"`
