@@ -34,6 +34,7 @@ const (
 func (c *Client) ClaimChanges(ctx context.Context, options verify.GateOptions, decisions ...*verify.Decision) (*verify.Decision, error) {
 	options.ClaimID = cmp.Or(options.ClaimID, rand.Text())
 	for {
+		checkedEpoch := c.GetLatestEpoch().GetEpoch()
 		claim, answer, sentAt, err := c.requestClaim(ctx, options, decisions)
 		if err != nil {
 			return nil, err
@@ -43,7 +44,7 @@ func (c *Client) ClaimChanges(ctx context.Context, options verify.GateOptions, d
 			granted, err = c.findUnappliedClaim(ctx, claim, err)
 		}
 		if err == nil {
-			err = c.checkAfterClaim(ctx, options, decisions, answer)
+			err = c.checkAfterClaim(ctx, options, decisions, answer, checkedEpoch)
 		}
 		if err != nil {
 			return nil, err

@@ -86,3 +86,19 @@ func TestLateGrantPassesOnlyIfALaterAnswerConfirmsIt(t *testing.T) {
 		}
 	}
 }
+
+// V5-314. A retired committee has signed the receipt, so its check needs a request.
+func TestCheckAfterAClaimSendsRequestsOnlyInALaterEpoch(t *testing.T) {
+	t.Parallel()
+	next, _ := getFixture().ReplaceValidator(23, 24, 0)
+	c, _ := startCluster(t, newMockLog("a"), answerHonestly)
+	require.NoError(t, c.verifier.AddEpochs(next.Log.ListEpochProofs()...))
+	decision := &verify.Decision{Outcome: pb.Outcome_OUTCOME_COMMITTED, Configuration: getFixture().Log, Entry: &pb.Entry{LedgerTimeMs: time.Now().UnixMilli()}}
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	checkAfterClaim := func(checkedEpoch uint64) error {
+		return c.checkAfterClaim(canceled, verify.GateOptions{AllowSimulation: true}, []*verify.Decision{decision}, decision, checkedEpoch)
+	}
+	require.NoError(t, checkAfterClaim(2))
+	require.ErrorIs(t, checkAfterClaim(1), context.Canceled)
+}

@@ -43,6 +43,7 @@ func (c *Client) ClaimExclusively(ctx context.Context, options verify.GateOption
 	if decision != nil {
 		decisions, request.EntryIndexes = []*verify.Decision{decision}, []uint64{decision.Index}
 	}
+	checkedEpoch := c.GetLatestEpoch().GetEpoch()
 	if err := c.checkBeforeClaim(ctx, options, decisions); err != nil {
 		return nil, err
 	}
@@ -53,7 +54,7 @@ func (c *Client) ClaimExclusively(ctx context.Context, options verify.GateOption
 	} else if err := answer.CheckAccepted(); err != nil {
 		return answer, err
 	}
-	if err = c.checkAfterClaim(ctx, options, decisions, answer); err == nil && decision != nil && time.Since(sentAt) > maxClaimAge {
+	if err = c.checkAfterClaim(ctx, options, decisions, answer, checkedEpoch); err == nil && decision != nil && time.Since(sentAt) > maxClaimAge {
 		err = fmt.Errorf("the grant of claim ID %q took more than %v, so entry %d may have been withdrawn since", options.ClaimID, maxClaimAge, decision.Index)
 	}
 	return answer, err

@@ -67,6 +67,7 @@ func (c *Client) checkIdempotencyKey(decision *verify.Decision, key string) erro
 // for a repeated options.ClaimID too, so at most one call passes. It returns the log's answer even with an error, if there is one.
 func (c *Client) ClaimOnce(ctx context.Context, options verify.GateOptions, decision *verify.Decision) (*verify.Decision, error) {
 	options.ClaimID = cmp.Or(options.ClaimID, rand.Text())
+	checkedEpoch := c.GetLatestEpoch().GetEpoch()
 	_, answer, sentAt, err := c.requestClaim(ctx, options, []*verify.Decision{decision})
 	if err != nil {
 		return nil, err
@@ -74,16 +75,26 @@ func (c *Client) ClaimOnce(ctx context.Context, options verify.GateOptions, deci
 	if err := answer.CheckAccepted(); err != nil {
 		return answer, err
 	}
-	if err = c.checkAfterClaim(ctx, options, []*verify.Decision{decision}, answer); err == nil && time.Since(sentAt) > maxClaimAge {
+	if err = c.checkAfterClaim(ctx, options, []*verify.Decision{decision}, answer, checkedEpoch); err == nil && time.Since(sentAt) > maxClaimAge {
 		_, err = c.ClaimChanges(ctx, options, decision)
 	}
 	return answer, err
 }
 
 // checkAfterClaim repeats the checks of the decisions, because the answer can reveal a later epoch, or a local clock that is behind.
-func (c *Client) checkAfterClaim(ctx context.Context, options verify.GateOptions, decisions []*verify.Decision, answer *verify.Decision) error {
+// Within checkedEpoch it sends no request, because one for each of thousands of decisions would exceed maxClaimAge in every round.
+func (c *Client) checkAfterClaim(ctx context.Context, options verify.GateOptions, decisions []*verify.Decision, answer *verify.Decision, checkedEpoch uint64) error {
 	now := time.UnixMilli(max(time.Now().UnixMilli(), answer.Entry.GetLedgerTimeMs()))
-	return c.checkDecisions(ctx, decisions, func(decision *verify.Decision) error { return decision.CheckValidity(options, now) })
+	checkValidity := func(decision *verify.Decision) error { return decision.CheckValidity(options, now) }
+	if c.GetLatestEpoch().GetEpoch() != checkedEpoch {
+		return c.checkDecisions(ctx, decisions, checkValidity)
+	}
+	for _, decision := range decisions {
+		if err := checkValidity(decision); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // CloseClaim records the final result of the client's claim on the entry at index, and returns the entry that closed the claim.

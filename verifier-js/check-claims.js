@@ -73,6 +73,17 @@ for (const isWithdrawn of [false, true]) {
   assert.equal(result, isWithdrawn ? 'withdrawn' : 'claimed');
 }
 
+// V5-314. Each access to the receipt seems to take 30 s, as the verification of thousands does.
+const slow = await approveChange('slow');
+let elapsedMs = 0;
+performance.now = () => elapsedMs;
+const slowReceipt = new Proxy(/** @type {object} */ (slow.receipt), {get(target, name) {
+  elapsedMs += 30_000;
+  return Reflect.get(target, name);
+}});
+await client.claimChanges([{change: slow.change, receipt: slowReceipt}], approvalOptions, 30_000);
+performance.now = readMonotonicClock;
+
 // Only the answer to the first claim reveals that the signers of both receipts have retired.
 const beforeRotation = [await approveChange('rotation-1'), await approveChange('rotation-2')];
 execFileSync('declog', ['member', 'simulate', '--dir', '.', '--rotate', 'validator-03']);

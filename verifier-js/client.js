@@ -104,11 +104,20 @@ export class Client {
     requireCondition(authorizations.length > 0, 'authorizations is empty');
     const deadlineMs = Date.now() + timeoutMs;
     const receipts = authorizations.map(({receipt}) => receipt);
+    /** @type {{decision: ReturnType<typeof verifyReceipt>, notBeforeMs: number, epochCount: number}[]} */
+    const verified = [];
+    /** @type {Map<string, unknown>} One receipt for each checkpoint that the pin is not yet proved to contain. */
+    const unconfirmedReceipts = new Map();
+    // Verifying thousands of receipts takes longer than maxClaimAgeMs, so only a new epoch repeats it.
     const checkReceipt = (/** @type {number} */ position, /** @type {number} */ nowMs) => {
-      const decision = verifyReceipt(this.#options.genesis, receipts[position], this.knownEpochs);
-      const notBeforeMs = decodeMessage('Certificate', receipts[position]).entry.ledger_time_ms - this.#getParameters().max_proposal_lifetime_ms / 2n;
-      checkAuthorization(decision, authorizations[position].change, options, nowMs, Number(notBeforeMs));
-      return decision.index;
+      if (verified[position]?.epochCount !== this.knownEpochs.length) {
+        const decision = verifyReceipt(this.#options.genesis, receipts[position], this.knownEpochs);
+        const {entry, checkpoint: {header: {checkpoint}}} = decodeMessage('Certificate', receipts[position]);
+        verified[position] = {decision, notBeforeMs: Number(entry.ledger_time_ms - this.#getParameters().max_proposal_lifetime_ms / 2n), epochCount: this.knownEpochs.length};
+        if (decision.executeByMs !== 0) unconfirmedReceipts.set(`${checkpoint.log_size}:${checkpoint.log_root.toString('hex')}`, receipts[position]);
+      }
+      checkAuthorization(verified[position].decision, authorizations[position].change, options, nowMs, verified[position].notBeforeMs);
+      return verified[position].decision.index;
     };
     const checkAuthorizations = async (/** @type {number} */ minTimeMs) => {
       const indexes = [];
@@ -118,23 +127,23 @@ export class Client {
         } catch (error) {
           if (!(error instanceof GateError) || error.code !== 'retired_epoch') throw error;
           receipts[position] = await this.#renewReceipt(receipts[position], deadlineMs);
+          delete verified[position];
           indexes.push(checkReceipt(position, Math.max(Date.now(), minTimeMs)));
         }
       }
       return indexes;
     };
     const holder = {claimId: options.claimId ?? randomUUID(), indexes: await checkAuthorizations(0)};
-    const requestAnswer = () => this.#requestClaimAnswer(buildClaim('ACQUIRE', this.#options.client, holder), deadlineMs, receipts);
-    let sentAtMs = performance.now();
-    const entry = await requestAnswer();
+    const requestAnswer = () => this.#requestClaimAnswer(buildClaim('ACQUIRE', this.#options.client, holder), deadlineMs, unconfirmedReceipts);
+    let answer = await requestAnswer();
+    const {entry} = answer;
     if (entry.claim.denial !== 'CLAIM_DENIAL_UNSPECIFIED') throw buildDenialError(entry.claim);
-    for (let answer = entry; ;) {
-      await checkAuthorizations(Number(answer.ledger_time_ms)); // The answer can reveal a later epoch, or a local clock that is behind.
-      if (performance.now() - sentAtMs <= maxClaimAgeMs) break;
+    for (;;) {
+      await checkAuthorizations(Number(answer.entry.ledger_time_ms)); // The answer can reveal a later epoch, or a local clock that is behind.
+      if (performance.now() - answer.sentAtMs <= maxClaimAgeMs) break;
       // The holder's repeated claim is denied as already claimed only if nothing else forbids it.
-      sentAtMs = performance.now();
       answer = await requestAnswer();
-      if (!['CLAIM_DENIAL_UNSPECIFIED', 'CLAIM_DENIAL_ALREADY_CLAIMED'].includes(answer.claim.denial)) throw buildDenialError(answer.claim);
+      if (!['CLAIM_DENIAL_UNSPECIFIED', 'CLAIM_DENIAL_ALREADY_CLAIMED'].includes(answer.entry.claim.denial)) throw buildDenialError(answer.entry.claim);
     }
     return {...holder, index: Number(entry.index)};
   }
@@ -146,7 +155,7 @@ export class Client {
    */
   async recordResult(claim, {isApplied, note}, timeoutMs = defaultTimeoutMs) {
     requireCondition(typeof isApplied === 'boolean', `isApplied is ${isApplied}, expected true or false`);
-    const entry = await this.#requestClaimAnswer(buildClaim(isApplied ? 'APPLIED' : 'FAILED', this.#options.client, claim, note), Date.now() + timeoutMs);
+    const {entry} = await this.#requestClaimAnswer(buildClaim(isApplied ? 'APPLIED' : 'FAILED', this.#options.client, claim, note), Date.now() + timeoutMs);
     if (entry.claim.denial !== 'CLAIM_DENIAL_UNSPECIFIED') throw buildDenialError(entry.claim);
     return Number(entry.index);
   }
@@ -171,16 +180,20 @@ export class Client {
   }
 
   /**
-   * Returns the entry that answers claim, which may be a denial. Every retry has the same nonce, so it gets the same answer.
+   * Returns the entry that answers claim, which may be a denial, and the monotonic time of its first request. Every retry has the same nonce, so it gets the same answer.
    * @param {Message} claim
    * @param {number} deadlineMs
-   * @param {unknown[]} namedReceipts verified receipts of the entries that claim names
+   * @param {Map<string, unknown>} [unconfirmedReceipts] verified receipts of the entries that claim names
    */
-  async #requestClaimAnswer(claim, deadlineMs, namedReceipts = []) {
-    const buildMessage = () => ({signed_claim: signClaim(this.#logId, this.#key, claim, this.#getExpiryMs())});
+  async #requestClaimAnswer(claim, deadlineMs, unconfirmedReceipts) {
+    let sentAtMs = NaN;
+    const buildMessage = () => {
+      if (Number.isNaN(sentAtMs)) sentAtMs = performance.now();
+      return {signed_claim: signClaim(this.#logId, this.#key, claim, this.#getExpiryMs())};
+    };
     const verifyAnswer = (/** @type {unknown} */ receipt) => ({entry: verifyClaimAnswer(this.#options.genesis, receipt, this.knownEpochs, claim)});
-    const {entry} = await this.#requestReceipt('SubmitClaim', buildMessage, verifyAnswer, deadlineMs, namedReceipts);
-    return entry;
+    const {entry} = await this.#requestReceipt('SubmitClaim', buildMessage, verifyAnswer, deadlineMs, unconfirmedReceipts);
+    return {entry, sentAtMs};
   }
 
   /**
@@ -204,10 +217,11 @@ export class Client {
    * @param {() => Message} buildMessage
    * @param {(receipt: unknown) => Answer} verifyAnswer
    * @param {number} deadlineMs
-   * @param {unknown[]} namedReceipts The message is sent only to a validator whose log has these, because a second history has other entries at their indexes.
+   * @param {Map<string, unknown>} [unconfirmedReceipts] If set, each is removed once the pin contains it, and the message is sent only to a validator whose log
+   * contains the pin, because a second history has other entries at their indexes.
    * @returns {Promise<Answer & {receipt: unknown}>}
    */
-  async #requestReceipt(method, buildMessage, verifyAnswer, deadlineMs, namedReceipts = []) {
+  async #requestReceipt(method, buildMessage, verifyAnswer, deadlineMs, unconfirmedReceipts) {
     const {endpoints} = this.#options;
     /** @type {Map<string, string>} */
     const codesByServerKey = new Map(); // Several endpoints can lead to one validator.
@@ -233,8 +247,11 @@ export class Client {
         return this.#callValidator(connection, calledMethod, message, requestSignal);
       };
       try {
-        for (const named of namedReceipts) await this.#pin.confirmReceipt(callEndpoint, named);
-        if (namedReceipts.length > 0) await this.#pin.confirmSource(callEndpoint);
+        for (const [checkpoint, named] of unconfirmedReceipts ?? []) {
+          await this.#pin.confirmReceipt(callEndpoint, named);
+          unconfirmedReceipts?.delete(checkpoint);
+        }
+        if (unconfirmedReceipts) await this.#pin.confirmSource(callEndpoint);
         const {certificate: receipt} = await callEndpoint(method, buildMessage()).catch(async (error) => {
           if (error.code === 'not_found') await this.#pin.confirmSource(callEndpoint);
           throw error;
