@@ -21,6 +21,7 @@ func TestGatewayDecidesEachDeletionOnce(t *testing.T) {
 	c.testHoldOnATerminatingClaim(t)
 	c.testRepeatedReview(t)
 	c.testForegroundDeletion(t)
+	c.testChangeOfPropagation(t)
 
 	// An observed deletion is admitted before it has an entry, so its release is a step without one.
 	path := c.createReclaimedVolume(t, "observed", false)
@@ -124,4 +125,16 @@ func (c *guardedCluster) testForegroundDeletion(t *testing.T) {
 	c.requireResponse(t, http.StatusForbidden, http.MethodPatch, path, `{"metadata":{"finalizers":null},"subjects":[{"kind":"User","name":"eve"}]}`)
 	c.requireResponse(t, http.StatusOK, http.MethodPatch, path, `{"metadata":{"finalizers":null}}`)
 	c.requireResponse(t, http.StatusNotFound, http.MethodGet, path, "")
+}
+
+// V5-311. No garbage collector runs, so only the second deletion can remove the finalizer "orphan".
+func (c *guardedCluster) testChangeOfPropagation(t *testing.T) {
+	const path, orphan = claimsPath + "owner", `{"propagationPolicy":"Orphan"}`
+	c.server.CreateVolume(t, "default", "owner", "{}")
+	c.server.CreateSnapshot(t, "default", "owner")
+	c.requireResponse(t, http.StatusOK, http.MethodDelete, path, orphan)
+	c.requireResponse(t, http.StatusOK, http.MethodPatch, path, `{"metadata":{"labels":{"legal-hold":"case-7"}}}`)
+	c.requireResponse(t, http.StatusOK, http.MethodDelete, path, orphan)
+	requireText(t, c.requireResponse(t, http.StatusForbidden, http.MethodDelete, path, `{"propagationPolicy":"Background"}`), "no_hold")
+	requireText(t, c.requireResponse(t, http.StatusOK, http.MethodGet, path, ""), `"orphan"`)
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +20,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // seededRandom is safe for concurrent use.
@@ -41,17 +43,34 @@ func (r *seededRandom) drawBelow(limit int) int {
 // faultyUpstream fails at any byte of a request or a response, and keeps its own record by the name of each call.
 type faultyUpstream struct {
 	random *seededRandom
+	url    string
+	// requestBytes is about the size of a request.
+	requestBytes int
 
 	mutex         sync.Mutex
 	requestCounts map[string]int
 	hasEffect     map[string]bool
 }
 
+func startFaultyUpstream(t *testing.T, requestBytes int) *faultyUpstream {
+	listener := require.Value(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { listener.Close() })
+	upstream := &faultyUpstream{
+		random: newSeededRandom(0), url: "http://" + listener.Addr().String(), requestBytes: requestBytes, requestCounts: map[string]int{}, hasEffect: map[string]bool{},
+	}
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			go upstream.serveConnection(connection)
+		}
+	}()
+	return upstream
+}
+
 func (u *faultyUpstream) serveConnection(connection net.Conn) {
 	defer connection.Close()
 	var input io.Reader = connection
 	if u.random.drawBelow(8) == 0 {
-		input = io.LimitReader(connection, int64(u.random.drawBelow(220)))
+		input = io.LimitReader(connection, int64(u.random.drawBelow(u.requestBytes)))
 	}
 	request, err := http.ReadRequest(bufio.NewReader(input))
 	if err != nil {
@@ -78,6 +97,37 @@ func (u *faultyUpstream) getRecord(name string) (requestCount int, hasEffect boo
 	return u.requestCounts[name], u.hasEffect[name]
 }
 
+// checkRequest sends call, and compares the answer with the server's record of name.
+func (u *faultyUpstream) checkRequest(target *instance, name, call string) {
+	earlierCount, _ := u.getRecord(name)
+	received, err := target.sendRequest(target.t.Context(), call)
+	if err == nil && earlierCount > 0 && !slices.Contains([]status{statusCompleted, statusUnknown, statusUnavailable}, received.status) {
+		target.t.Errorf("a retry of the executed call %s has the status %q: %s", name, received.status, received.body)
+	} else if count, _ := u.getRecord(name); received.status == statusCompleted && count == 0 {
+		target.t.Errorf("call %s is completed, but did not reach the upstream server: %s", name, received.body)
+	}
+}
+
+// commitFollower has the commits that readCommits has found, in log order.
+type commitFollower struct {
+	*fixture
+	decisions []*verify.Decision
+	nextIndex uint64
+}
+
+func (c *commitFollower) readCommits() {
+	for commit, err := range c.admin.Search(c.t.Context(), &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_COMMITTED}, c.nextIndex) {
+		require.NoError(c.t, err)
+		c.decisions, c.nextIndex = append(c.decisions, commit), commit.Index+1
+	}
+}
+
+func (c *commitFollower) withdrawLatest() {
+	if c.readCommits(); len(c.decisions) > 0 {
+		c.withdrawEntry(c.nextIndex - 1)
+	}
+}
+
 func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
@@ -85,14 +135,7 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 	deployment, cluster := startCluster(t.TempDir(), "../../cmd/declog/testdata/error-free-judges.toml")
 	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
 	f := newFixtureInCluster(t, deployment)
-	upstream := &faultyUpstream{random: newSeededRandom(0), requestCounts: map[string]int{}, hasEffect: map[string]bool{}}
-	listener := require.Value(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	go func() {
-		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			go upstream.serveConnection(connection)
-		}
-	}()
+	upstream := startFaultyUpstream(t, 220)
 
 	var evictionCount atomic.Int64
 	var instances [instanceCount]atomic.Pointer[instance]
@@ -112,7 +155,7 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 		isKilled[number] = isDead
 		instances[number].Store(f.startFaultyInstance(&faultyCluster{evictionCount: &evictionCount, injectFault: injectFault}, func(config *Config) {
 			server := config.HTTP["api"]
-			server.URL, config.WaitSeconds = "http://"+listener.Addr().String(), 1.5
+			server.URL, config.WaitSeconds = upstream.url, 1.5
 			config.HTTP["api"] = server
 		}))
 	}
@@ -125,15 +168,7 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 		defer requests.Wait()
 		for range requestsPerCall {
 			target := instances[random.drawBelow(instanceCount)].Load()
-			requests.Go(func() {
-				earlierCount, _ := upstream.getRecord(name)
-				received, err := target.sendRequest(t.Context(), "PUT /files/approved/"+name+" {}")
-				if err == nil && earlierCount > 0 && !slices.Contains([]status{statusCompleted, statusUnknown, statusUnavailable}, received.status) {
-					t.Errorf("a retry of the executed call %s has the status %q: %s", name, received.status, received.body)
-				} else if count, _ := upstream.getRecord(name); received.status == statusCompleted && count == 0 {
-					t.Errorf("call %s is completed, but did not reach the upstream server: %s", name, received.body)
-				}
-			})
+			requests.Go(func() { upstream.checkRequest(target, name, "PUT /files/approved/"+name+" {}") })
 			time.Sleep(time.Duration(random.drawBelow(3)) * 100 * time.Millisecond)
 		}
 	}
@@ -151,6 +186,7 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 		callers.Wait()
 		isFinished.Store(true)
 	}()
+	commits := &commitFollower{fixture: f}
 	for faults := newSeededRandom(2); !isFinished.Load(); time.Sleep(200 * time.Millisecond) {
 		switch faults.drawBelow(6) {
 		case 0:
@@ -165,14 +201,7 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 				return state.DraftChange("", &pb.Operation{Body: &pb.Operation_Resume{Resume: &pb.SuspensionRecord{Domain: domains.ToolCall, EntryIndex: suspension.Index}}})
 			})
 		case 2:
-			var latestIndex *uint64
-			for commit, err := range f.admin.Search(t.Context(), &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_COMMITTED}, 0) {
-				require.NoError(t, err)
-				latestIndex = &commit.Index
-			}
-			if latestIndex != nil {
-				f.withdrawEntry(*latestIndex)
-			}
+			commits.withdrawLatest()
 		default:
 			evictionCount.Add(1)
 		}
@@ -184,12 +213,17 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 	upstream.checkLog(f)
 }
 
-// checkLog compares each call's grants and results with the server's record.
+// checkLog compares each call's grants and results with the server's record, and checks that no commit overrules an earlier withdrawal of its call.
 func (u *faultyUpstream) checkLog(f *fixture) {
 	names, sentCounts := map[uint64]string{}, map[string]int{}
+	firstWithdrawals := map[string]uint64{}
 	for entry, err := range f.admin.ReadCurrentLog(f.t.Context(), 0) {
 		require.NoError(f.t, err)
-		if entry.GetClaim() == nil {
+		if withdrawal := entry.GetAction().GetWithdrawal(); withdrawal != nil {
+			name := names[withdrawal.GetEntryIndex()]
+			firstWithdrawals[name] = cmp.Or(firstWithdrawals[name], entry.Index)
+			continue
+		} else if entry.GetClaim() == nil {
 			names[entry.Index] = path.Base(entry.GetProposal().GetChange().GetResource())
 			continue
 		} else if entry.CheckAccepted() != nil {
@@ -200,6 +234,9 @@ func (u *faultyUpstream) checkLog(f *fixture) {
 		switch kind := entry.GetClaim().GetKind(); {
 		case kind == pb.ClaimKind_CLAIM_KIND_ACQUIRE:
 			sentCounts[name]++
+			if index := firstWithdrawals[name]; index != 0 && index < entry.GetClaim().GetEntryIndexes()[0] {
+				f.t.Errorf("entry %d grants call %s on a commit that follows its withdrawal in entry %d", entry.Index, name, index)
+			}
 		case kind == pb.ClaimKind_CLAIM_KIND_UNSENT:
 			sentCounts[name]--
 		case requestCount == 0 || entry.Outcome == pb.Outcome_OUTCOME_APPLIED && !hasEffect || entry.Outcome == pb.Outcome_OUTCOME_FAILED && hasEffect:
@@ -213,7 +250,7 @@ func (u *faultyUpstream) checkLog(f *fixture) {
 			f.t.Errorf("call %s reached the upstream server %d times, under %d grants", name, requestCount, sentCounts[name])
 		}
 	}
-	if f.t.Logf("%d calls reached the upstream server", len(u.requestCounts)); len(u.requestCounts) == 0 {
+	if f.t.Logf("%d calls reached the upstream server, and %d were withdrawn", len(u.requestCounts), len(firstWithdrawals)); len(u.requestCounts) == 0 {
 		f.t.Error("no call reached the upstream server")
 	}
 }
