@@ -16,7 +16,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [L7](l7-tags-hidden-by-environment.md) | Closed | a hold tag that the environment hid permitted a deletion |
 | [L8](l8-state-move-evades-restriction.md) | Closed | `state mv` evaded the restriction of an address |
 | [L9](l9-retry-after-eviction.md) | Closed | A keyed retry was executed again after the eviction of its key |
-| [L10](l10-retry-without-a-key.md) | Open | A retry without an idempotency key was executed again |
+| [L10](l10-retry-without-a-key.md) | Closed | A retry without an idempotency key was executed again |
 | [L11](l11-exempt-change-and-evidence.md) | Closed | an exempt change outdated no evidence |
 | [L12](l12-caller-approves-own-change.md) | Closed | A caller approved its own change |
 | [L13](l13-data-written-after-plan.md) | Closed | Data that was written after the plan was deleted without a verified backup |
@@ -46,6 +46,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V4-36](v4-36-member-of-local-value.md) | Open | A public value counted as a secret |
 | [V4-55](v4-55-wildcard-for-computed-id.md) | Open | Every restriction blocks another provider's resource that has a secret |
 | [V4-37](v4-37-sibling-of-restricted-object.md) | Closed | One segment of a restricted name blocked a resource |
+| [V4-45](v4-45-large-bucket-with-object-lock.md) | Open | The attestor times out on a large bucket with Object Lock |
 | [V4-50](v4-50-votes-differ-from-sample.md) | Closed | `apply --votes` accepted a file that differed from the logged sample |
 | [V4-51](v4-51-report-counts-other-labels.md) | Closed | the report counted labels that a calibration leaves out |
 | [V4-54](v4-54-observed-call-executed-again.md) | Closed | An observed call was executed again |
@@ -185,8 +186,8 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-131](v5-131-further-wrong-passes.md) | Closed | eight further wrong passes |
 | [V5-132](v5-132-firewall-form-and-volume-holds.md) | Closed | a second /24 could be approved in another form, and a hold on a volume withdrew nothing |
 | [V5-133](v5-133-wildcard-and-configured-header.md) | Closed | The approval of one path forwarded another, and a configured header caused a resend |
-| [V5-134](v5-134-canceled-mcp-call.md) | Open | A canceled MCP call was forwarded |
-| [V5-134](v5-134-masked-hold-and-dropped-condition.md) | Open | A later record hid another source's hold, and `If-Match` was dropped |
+| [V5-134](v5-134-canceled-mcp-call.md) | Closed | A canceled MCP call was forwarded |
+| [V5-134](v5-134-masked-hold-and-dropped-condition.md) | Closed | A later record hid another source's hold, and `If-Match` was dropped |
 | [V5-135](v5-135-short-lines-and-octal-dumps.md) | Closed | the secret scan missed short lines of base64 and octal dumps |
 | [V5-136](v5-136-export-gap-and-unwritten-output.md) | Closed | a resumed export left a gap, and `audit` ignored a full output |
 | [V5-137](v5-137-late-handover.md) | Open | a replacement's handover was late in `declog chaos` with 64 validators |
@@ -246,6 +247,9 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-205](v5-205-expiry-beyond-attempt-limit.md) | Closed | an entry that no client could verify stopped every reader of the log |
 | [V5-210](v5-210-children-recovery-with-rationales.md) | Closed | a lost header could not be recovered on a log with rationales |
 | [V5-230](v5-230-late-receiver-asks-late-holders.md) | Closed | a validator with late input pulled shards from the late holders |
+| [V5-240](v5-240-deleted-grant-cannot-be-closed.md) | Closed | A claim that outlasted its retention could not be closed |
+| [V5-241](v5-241-running-gateway-misses-withdrawal.md) | Closed | A running gateway missed the withdrawal of an evicted call |
+| [V5-242](v5-242-several-abandoned-admissions.md) | Closed | Several abandoned admissions on one key were never closed |
 | [V5-250](v5-250-hold-on-terminating-claim.md) | Closed | A hold on a terminating claim ended with that claim |
 | [V5-260](v5-260-freeze-in-inline-rule.md) | Closed | A change freeze in an inline rule's description was missed |
 | [V5-261](v5-261-policy-variable-evades-restriction.md) | Closed | A policy variable evaded the restriction of grants |
@@ -265,6 +269,11 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-272](v5-272-format-refuses-caught-up-data.md) | Closed | `format --from-data` refused a validator that had regained the whole log |
 | [V5-273](v5-273-owner-approves-own-grant.md) | Closed | An owner's approval covered a grant to herself |
 | [V5-274](v5-274-overload-test-depends-on-seed.md) | Open | a simulator test of slow evidence depended on its seed |
+| [V5-310](v5-310-call-forwarded-after-its-wait.md) | Closed | A paused gateway forwarded calls after their wait |
+| [V5-311](v5-311-propagation-policy.md) | Closed | A deletion's propagation policy could change without a decision |
+| [V5-312](v5-312-cancellation-ends-batch.md) | Closed | The cancellation of one call ended its whole batch |
+| [V5-313](v5-313-deletion-step-without-decision.md) | Closed | The webhook admitted the later steps of a deletion without a decision |
+| [V5-314](v5-314-large-claim-never-passes.md) | Closed | A large claim never passed, and used up its authorizations |
 
 ## The open bugs of release 0.3
 

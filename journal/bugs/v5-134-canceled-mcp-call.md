@@ -9,11 +9,13 @@
 **Fix.** Each instance knows its running calls by caller, session ID and request ID, and a cancellation ends the call's wait.
 The notification can reach another instance, so `initialize` now returns a random session ID. An instance that lacks the call uses up an exclusive claim ID for it, and the call queries that ID just before it is forwarded.
 
-**Test.** `TestCanceledMCPCallIsNotForwarded`, at the call's instance and at another.
+**Without a session ID,** a cancellation at first reached only its own instance, because request IDs recur and a logged one would have stopped later calls for ever.
+Each cancellation now adds a new grant and result to the claim ID of its caller and request ID. A call obeys an entry unless its instance knew, at the call's arrival, that the log was already longer. That needs no clock, and errs only toward a refusal.
+Refusing writes without a session ID was not chosen: protocol version 2026-07-28 has no sessions.
 
-**Cost.** One entry and one round of consensus for each write of a client with a session ID, and two entries for a cancellation at another instance.
+**Test.** `TestCanceledMCPCallIsNotForwarded`, with and without a session ID, at the call's instance and at another.
 
-**Limit.** A client that omits the session ID can cancel only at its call's instance. Its request IDs recur, so a logged cancellation would stop its later calls for ever.
+**Cost.** One entry and one round of consensus for each MCP write, and two or three entries for a cancellation. Without a session ID, a later call with the same request ID can be `unavailable` once at each other instance, until its next search of the log.
 
 **A gap of the first version,** found by a model that tested the fix. The check preceded the handshake of the call's session, and a server that took 12 s for that got the call 11 s after its cancellation.
-The check now follows the last handshake, also that of TLS or of a restarted child (`TestCallThatIsCanceledDuringItsHandshakeIsNotForwarded`). It ignores the end of the wait, because a slow server would otherwise never get a call.
+The check now follows the last handshake, also that of TLS or of a restarted child (`TestCallThatIsCanceledDuringItsHandshakeIsNotForwarded`). It ignored the end of the wait until [V5-310](v5-310-call-forwarded-after-its-wait.md).

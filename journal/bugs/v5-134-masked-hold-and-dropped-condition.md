@@ -1,6 +1,6 @@
 # V5-134: A later record hid another source's hold, and `If-Match` was dropped
 
-**Found by** models that tested the gateway. Two of this bug's four parts are fixed.
+**Found by** models that tested the gateway.
 
 **Symptom.** With two sources of `hold-status`, the one with the later `checked_at` and no hold met `no_hold` beside the other's hold. A write with `If-Match` was forwarded without that condition.
 

@@ -24,4 +24,6 @@ Its instances are in one process: a kill fails all later requests of one to the 
 **A regression,** found by a model that tested the fix. The ledger's table can outlast the entries that it names. Once retention had deleted a result, each equal request was `unavailable`, and a Kubernetes user has no key to change.
 If more than f validators report that deletion, a call without a key now follows the entry unread, and one with a key is `unknown` (`TestCallWithoutAKeyRecursAfterRetentionHasDeletedItsResult`).
 The first repair passed that test but not the script: it still read with `WaitByIndex`, which waits for a deleted entry until its deadline.
-A claim that stays open for the whole retention period still blocks its call, and `declog record` cannot close it, because only its deleted grant names its authorization. Nothing is executed twice then.
+[V5-240](v5-240-deleted-grant-cannot-be-closed.md) is the same fault for an open claim.
+
+**Real processes.** `TestThreeGatewayProcessesExecuteEachCallAtMostOnceUnderSignals` has the same upstream server and checks, with SIGSTOP, SIGKILL and validators that evict the keys. A seed fixes the sequence of faults, but not their interleaving with the calls.

@@ -18,3 +18,4 @@ A repeated review is admitted under the claim of the first, which the fix of L15
 **A regression of the fix of V5-54,** found by a model that tested it. An observed deletion is admitted before it has an entry, so the release of its volume escalated. While that domain is observed and not suspended, the release now needs only the absence of a restriction. The test is the end of `TestGatewayDecidesEachDeletionOnce`.
 
 **A second model's check.** The departure from the frozen promise W9 is not forced, because each later step could get its own decision. Except for volumes and claims, the removal of a finalizer needs only `deletionTimestamp` and the absence of a restriction, not an approved deletion.
+[V5-313](v5-313-deletion-step-without-decision.md) gives each step that decision.
