@@ -273,29 +273,9 @@ var mutants = []mutant{
 		"./internal/operator/domains", "TestAttestationWithoutItsDependencySupportsNothing", "owner_approval",
 	},
 	{
-		"a timeout names the pending payload",
-		[]patch{{"internal/protocol/consensus/pacemaker.go", "c.findPendingPayload()", "pendingPayload{}"}},
-		simPackage, "TestAttemptWithReleasedVerdictsSurvivesItsLeader", "has another parent or payload",
-	},
-	{
-		"the safety file has the pending payload",
-		[]patch{{"internal/protocol/consensus/core.go", "c.findPendingDigest()", "nil"}},
-		consensusPackage, "TestIrrevocablePayloadSurvivesLostDisks", "revokes the block",
-	},
-	{
-		"a replica without a safety file may have voted for any payload",
-		[]patch{{"internal/protocol/consensus/irrevocable.go", "c.recovery.file == fileAbsent", "false"}},
-		consensusPackage, "TestIrrevocablePayloadSurvivesLostDisks", "revokes the block",
-	},
-	{
-		"a term's first block has the required payload",
-		[]patch{{"internal/protocol/consensus/voter.go", "required != nil &&", "false &&"}},
-		consensusPackage, "TestFirstBlockMustRepeatTheRequiredPayload", "is true, expected false",
-	},
-	{
-		"an irrevocable block has f further votes",
-		[]patch{{"internal/protocol/consensus/irrevocable.go", "+c.config.ByzantineCount", ""}},
-		consensusPackage, "TestOnlyValidDistinctVotesMakeABlockIrrevocable", "the block is irrevocable: true",
+		"a verdict awaits the finality of its attempt",
+		[]patch{{"internal/server/replica/execution.go", "r.voter.AnswerRequests(executed.Result)", "r.voter.HandleFinalized(id, &ledger.Result{Admitted: executed.Result.Admitted})"}},
+		simPackage, "TestCertifiedAttemptRevealsNoVerdictBeforeItsFinality", "above its finalized height",
 	},
 	{
 		"rollback of an orphaned block",

@@ -46,8 +46,6 @@ type checker struct {
 type proposedBlock struct {
 	id signing.Digest
 	*pb.Block
-	// hasEarlyVotes is set if an honest replica has sent a vote on one of its attempts before it finalized the block.
-	hasEarlyVotes bool
 }
 
 type signedView struct {
@@ -113,9 +111,6 @@ func (c *checker) checkCatchUp(p *process) {
 func (c *checker) observeMessage(p *process, message *pb.PeerMessage) {
 	if block := message.GetConsensus().GetProposal().GetBlock(); block != nil {
 		id := signing.HashBlockHeader(block.GetHeader())
-		if message.GetConsensus().GetProposal().GetOmitsPayload() {
-			block = c.restorePayload(block)
-		}
 		// A faulty leader can send one header with several payloads.
 		if digest := signing.HashPayload(block.GetPayload()); c.blocks[id] == nil && slices.Equal(digest[:], block.GetHeader().GetPayloadDigest()) {
 			proposed, height := &proposedBlock{id: id, Block: block}, block.GetHeader().GetHeight()
@@ -142,16 +137,6 @@ func (c *checker) observeMessage(p *process, message *pb.PeerMessage) {
 		c.checkShardsAreDurable(p, signed)
 		c.checkVotesFollowCount(p, signed)
 	}
-}
-
-// restorePayload returns a copy of block with the payload of the earlier block that it repeats.
-func (c *checker) restorePayload(block *pb.Block) *pb.Block {
-	for _, earlier := range c.blocksByHeight[block.GetHeader().GetHeight()] {
-		if slices.Equal(earlier.GetHeader().GetPayloadDigest(), block.GetHeader().GetPayloadDigest()) {
-			return &pb.Block{Header: block.GetHeader(), ParentCertificate: block.GetParentCertificate(), Payload: earlier.GetPayload()}
-		}
-	}
-	return block
 }
 
 // observeSignature recognizes only the votes that cover no ballot; observeMessage sees the others.
@@ -274,7 +259,6 @@ func (c *checker) checkFinalizedChain(p *process) {
 		c.failf("%v holds a wrong block at height %d: no leader proposed %s", p, height, id)
 	}
 	for ; height > knownCount; height-- {
-		c.checkEarlyVotesAreCounted(c.blocks[id].GetHeader())
 		c.finalizedIDs[height-1], id = id, signing.Digest(c.blocks[id].GetHeader().GetParentId())
 	}
 	if height > 0 && c.finalizedIDs[height-1] != id {

@@ -7,11 +7,9 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
-	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing/signingtest"
 )
 
 // orphanScenario has f = 2 Byzantine leaders in a row, and a client that signs whatever they ask.
@@ -37,36 +35,21 @@ func runOrphanScenarioWithConfig(t *testing.T, editConfig func(*process, *replic
 		s.runFor(time.Second)
 		scenario.earlierCallCount = countJudgeCalls(s.listHonestNodes())
 		scenario.observeVotes()
-		s.omitPendingPayloads()
 		script(scenario)
 	})
 }
 
-// omitPendingPayloads removes the pending payload from each timeout that a running node receives, so that a term can orphan a block that all have seen.
-func (s *simulation) omitPendingPayloads() {
-	for _, n := range s.nodes {
-		n.filterMessages(func(sender int, message *pb.PeerMessage) *pb.PeerMessage {
-			timeout := message.GetConsensus().GetTimeout()
-			if timeout.GetPendingPayloadDigest() == nil {
-				return message
-			}
-			signer := signingtest.Signer(s.log.Validators[sender].GetPublicKey())
-			edited := consensus.SignTimeout(s.log.Committee, signer, timeout.GetComplaintCertificate(), timeout.GetHighestCertificate())
-			return &pb.PeerMessage{Body: &pb.PeerMessage_Consensus{Consensus: edited}}
-		})
-	}
-}
-
-// The leader reads the verdicts on an irrevocable block, and is cut off before any other validator but one has its certificate.
-func TestAttemptWithReleasedVerdictsSurvivesItsLeader(t *testing.T) {
-	runScenario(t, func(s *simulation) {
+// All validators vote for the attempt's block, but only the leader and one witness get its certificate. Lost disks could still revoke that block.
+func TestCertifiedAttemptRevealsNoVerdictBeforeItsFinality(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
 		s.runFor(time.Second)
 		leader, witness, isIsolated := s.getLeader(s.getTerm()), s.getLeader(s.getTerm()+3), false
-		for _, n := range s.listOthers([]*node{leader, witness}) {
+		others := s.listOthers([]*node{leader, witness})
+		for _, n := range others {
 			n.filterMessages(func(sender int, message *pb.PeerMessage) *pb.PeerMessage {
 				isIsolated = isIsolated || leader.process.replica.GetStatus().GetPendingProposals() > 0
-				if isIsolated && s.now < commitDeadline && (sender == leader.validator || sender == witness.validator) {
+				if isIsolated && (sender == leader.validator || sender == witness.validator) {
 					return nil
 				}
 				return message
@@ -78,10 +61,9 @@ func TestAttemptWithReleasedVerdictsSurvivesItsLeader(t *testing.T) {
 			return false
 		}
 		s.submit(requestOptions{ingress: leader, hedgeDelay: time.Minute})
-		if s.runFor(150 * time.Millisecond); voteCount == 0 {
-			s.failf("%v has sent no verdict", witness)
+		if s.runFor(150 * time.Millisecond); voteCount > 0 || witness.process.replica.GetStatus().GetPendingProposals() == 0 {
+			s.failf("%d verdicts were sent, and %v has the status {%v}; expected none, and a pending proposal", voteCount, witness, witness.process.replica.GetStatus())
 		}
-		s.runFor(commitDeadline)
 	})
 }
 

@@ -26,7 +26,7 @@ func TestDecisionsInThreeRegionsTakeFewRoundTrips(t *testing.T) {
 		}
 		s.measureLatencies(s.nodes, 100*time.Millisecond, time.Second)
 		for _, ingresses := range regions {
-			maxMedian := roundTrip * 6
+			maxMedian := roundTrip * 7
 			if slices.Contains(ingresses, leader) {
 				maxMedian -= roundTrip * 3 / 4
 			}

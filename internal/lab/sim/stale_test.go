@@ -61,7 +61,6 @@ func TestEndorsementsOfAnOrphanedAttemptRefuseAStaleRetry(t *testing.T) {
 			}
 			return nil
 		})
-		s.omitPendingPayloads()
 		leader.cutPower()
 		r.signed, s.network.dropsMessage = nil, nil
 		s.runUntilAnswered()

@@ -30,23 +30,8 @@ func listVotes(signed *pb.SignedBallot) []ballot.Record {
 func (c *checker) checkVotesFollowCount(p *process, signed *pb.SignedBallot) {
 	status := p.replica.GetConsensusStatus()
 	for _, vote := range listVotes(signed) {
-		height, block := vote.Position.Height, c.blocks[status.IrrevocableID]
-		if height <= status.FinalizedHeight {
-			continue
-		}
-		if block == nil || block.GetHeader().GetHeight() != height {
-			c.failf("%v sent a vote on the attempt at %+v, above its finalized height %d and in no irrevocable block", p, vote.Position, status.FinalizedHeight)
-		} else if block.hasEarlyVotes = true; height <= uint64(len(c.finalizedIDs)) {
-			c.checkEarlyVotesAreCounted(c.blocks[c.finalizedIDs[height-1]].GetHeader())
-		}
-	}
-}
-
-func (c *checker) checkEarlyVotesAreCounted(finalized *pb.BlockHeader) {
-	for _, block := range c.blocksByHeight[finalized.GetHeight()] {
-		header := block.GetHeader()
-		if block.hasEarlyVotes && !c.exceedsByzantineCount && (!slices.Equal(header.GetParentId(), finalized.GetParentId()) || !slices.Equal(header.GetPayloadDigest(), finalized.GetPayloadDigest())) {
-			c.failf("votes were sent on the attempts of block %s, but the finalized block at height %d has another parent or payload", block.id, header.GetHeight())
+		if vote.Position.Height > status.FinalizedHeight {
+			c.failf("%v sent a vote on the attempt at %+v, above its finalized height %d", p, vote.Position, status.FinalizedHeight)
 		}
 	}
 }

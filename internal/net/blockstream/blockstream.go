@@ -76,7 +76,5 @@ func (s *Stream) DecodeMessage(message *pb.PeerMessage) *pb.PeerMessage {
 }
 
 func replaceBlock(proposal *pb.BlockProposal, block *pb.Block) *pb.BlockProposal {
-	return &pb.BlockProposal{
-		Block: block, TimeoutCertificate: proposal.GetTimeoutCertificate(), FurtherParentVotes: proposal.GetFurtherParentVotes(), OmitsPayload: proposal.GetOmitsPayload(),
-	}
+	return &pb.BlockProposal{Block: block, TimeoutCertificate: proposal.GetTimeoutCertificate()}
 }

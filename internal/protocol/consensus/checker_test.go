@@ -30,10 +30,8 @@ type checker struct {
 	blocks map[signing.Digest]*observedBlock
 	// finalized is indexed by height-1.
 	finalized []*observedBlock
-	// irrevocable is indexed by height.
-	irrevocable map[uint64]*pb.BlockHeader
-	votes       map[validatorView]signing.Digest
-	proposals   map[view]signing.Digest
+	votes     map[validatorView]signing.Digest
+	proposals map[view]signing.Digest
 	// minVotingTerm holds, by validator, the term after the last one for which it signed a timeout.
 	minVotingTerm map[int]uint64
 	// trace hashes the time and node of every signature and finalization.
@@ -43,7 +41,7 @@ type checker struct {
 func newChecker(c *cluster) *checker {
 	return &checker{
 		cluster: c, blocks: map[signing.Digest]*observedBlock{}, votes: map[validatorView]signing.Digest{},
-		proposals: map[view]signing.Digest{}, minVotingTerm: map[int]uint64{}, irrevocable: map[uint64]*pb.BlockHeader{},
+		proposals: map[view]signing.Digest{}, minVotingTerm: map[int]uint64{},
 	}
 }
 
@@ -142,7 +140,6 @@ func (k *checker) checkFinalized(node *simulatedNode, id signing.Digest, block *
 		if err := VerifyBlock(k.cluster.committee, block); err != nil {
 			t.Fatalf("validator %d finalized an invalid block at height %d: %v", node.validator, height, err)
 		}
-		k.checkIrrevocable(block.GetHeader())
 		final := k.recordBlock(id, block)
 		final.checkpoint = executeBlock(node.executed.Checkpoint, id)
 		k.finalized = append(k.finalized, final)

@@ -65,8 +65,6 @@ type cluster struct {
 	signers        []signing.Signer
 	leaders        []int
 	byzantineCount int
-	// exceedsByzantineCount is set if more than byzantineCount validators may lie or lose their disks.
-	exceedsByzantineCount bool
 	// nodes starts with one node per validator. Twins follow.
 	nodes   []*simulatedNode
 	checker *checker

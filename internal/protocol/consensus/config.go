@@ -62,8 +62,6 @@ type Status struct {
 	Term            uint64
 	Leader          int
 	FinalizedHeight uint64
-	// IrrevocableID is the block of the last MarkIrrevocable.
-	IrrevocableID signing.Digest
 	// IsRecovered reports that start-up recovery is complete and the replica has caught up once since.
 	IsRecovered bool
 	// IsCaughtUp reports that the replica is within a few blocks of the highest certificate that it knows.

@@ -69,18 +69,17 @@ type Core struct {
 	// complaintCertificate is non-nil if the replica has abandoned term.
 	complaintCertificate *pb.ComplaintCertificate
 
-	tree         blockTree
-	executor     executor
-	voter        voter
-	proposer     proposer
-	termTimer    termTimer
-	pacemaker    pacemaker
-	recovery     recovery
-	fetcher      fetcher
-	payloadFetch payloadFetch
-	peers        peerTable
-	latency      latencyMonitor
-	missedViews  missedViewReports
+	tree        blockTree
+	executor    executor
+	voter       voter
+	proposer    proposer
+	termTimer   termTimer
+	pacemaker   pacemaker
+	recovery    recovery
+	fetcher     fetcher
+	peers       peerTable
+	latency     latencyMonitor
+	missedViews missedViewReports
 }
 
 // New returns a replica whose last executed block is base. Call Restore, if there is stored state, and then Tick.
@@ -154,10 +153,6 @@ func (c *Core) HandleMessage(now time.Duration, peer int, message *pb.ConsensusM
 		c.handleBlockRequest(peer, body.BlockRequest)
 	case *pb.ConsensusMessage_BlockResponse:
 		c.handleBlockResponse(peer, body.BlockResponse)
-	case *pb.ConsensusMessage_PayloadRequest:
-		c.handlePayloadRequest(peer, body.PayloadRequest)
-	case *pb.ConsensusMessage_PayloadResponse:
-		c.handlePayloadResponse(body.PayloadResponse)
 	case *pb.ConsensusMessage_MissedView:
 		c.handleMissedView(peer, getView(body.MissedView))
 	case *pb.ConsensusMessage_LatencyProbe:
@@ -188,7 +183,6 @@ func (c *Core) GetStatus() Status {
 		Term:            c.term,
 		Leader:          c.getLeader(c.term),
 		FinalizedHeight: c.tree.root.getHeight(),
-		IrrevocableID:   c.executor.irrevocableID,
 		IsRecovered:     c.recovery.hasCaughtUp,
 		IsCaughtUp:      c.isCaughtUp(),
 		IsTermAbandoned: c.isTermAbandoned(),
@@ -229,8 +223,7 @@ func (c *Core) GetSafetyState() *pb.SafetyState {
 		VotedView:    c.voter.votedView.encode(),
 		Epoch:        c.committee.Epoch,
 
-		PendingPayloadDigest: c.findPendingDigest(),
-		TrustedCheckpoints:   c.trusted,
+		TrustedCheckpoints: c.trusted,
 	}
 }
 

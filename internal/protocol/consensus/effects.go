@@ -55,10 +55,6 @@ type Execute struct {
 	Block *pb.Block
 }
 
-// MarkIrrevocable reports that the finalized block at the executed block's height will have its parent and its payload,
-// if at most Config.ByzantineCount validators are faulty. RollBack can still follow. Not every block gets this effect.
-type MarkIrrevocable struct{ ID signing.Digest }
-
 // Finalize makes the executed block final. After a checkpoint that ends the epoch, no further block is executed.
 type Finalize struct {
 	ID    signing.Digest
@@ -101,7 +97,6 @@ func (StoreBlock) isEffect()      {}
 func (Persist) isEffect()         {}
 func (BuildPayload) isEffect()    {}
 func (Execute) isEffect()         {}
-func (MarkIrrevocable) isEffect() {}
 func (Finalize) isEffect()        {}
 func (RollBack) isEffect()        {}
 func (Certify) isEffect()         {}

@@ -20,8 +20,6 @@ type executor struct {
 	// speculated is the child of the root that the host executes, if any. speculatedCheckpoint is nil until it has the result.
 	speculated           *blockNode
 	speculatedCheckpoint *pb.Checkpoint
-	// irrevocableID is the block of the last MarkIrrevocable.
-	irrevocableID signing.Digest
 	// isRollingBack is set from RollBack until Core.InstallSnapshot.
 	isRollingBack bool
 	// certifiedHeight is the checkpoint height of the last Certify.
@@ -130,7 +128,6 @@ func (c *Core) HandleExecuted(id signing.Digest, checkpoint *pb.Checkpoint) {
 	if e := &c.executor; e.speculated != nil && e.speculated.id == id {
 		e.speculatedCheckpoint = checkpoint
 		c.advanceFinality()
-		c.reportIrrevocable()
 		c.storeWaitingProposals()
 	}
 }

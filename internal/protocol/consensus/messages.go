@@ -23,17 +23,12 @@ func SignComplaint(committee *signing.Committee, signer signing.Signer, term uin
 	return &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Complaint{Complaint: complaint}}
 }
 
-// SignTimeout returns the signed timeout for the term of complaints, without a pending payload. highest is nil if no block is certified.
+// SignTimeout returns the signed timeout for the term of complaints. highest is nil if no block is certified.
 func SignTimeout(
 	committee *signing.Committee, signer signing.Signer, complaints *pb.ComplaintCertificate, highest *pb.QuorumCertificate,
 ) *pb.ConsensusMessage {
-	return addTimeoutSignature(committee, signer, &pb.Timeout{ComplaintCertificate: complaints, HighestCertificate: highest})
-}
-
-func addTimeoutSignature(committee *signing.Committee, signer signing.Signer, timeout *pb.Timeout) *pb.ConsensusMessage {
-	term, certified := timeout.GetComplaintCertificate().GetTerm(), getView(timeout.GetHighestCertificate().GetHeader())
-	timeout.Signature = signer.Sign(buildTimeoutMessage(committee, term, certified, decodePendingPayload(timeout)))
-	return wrapTimeout(timeout)
+	signature := signer.Sign(buildTimeoutMessage(committee, complaints.GetTerm(), getView(highest.GetHeader()), pendingPayload{}))
+	return wrapTimeout(&pb.Timeout{ComplaintCertificate: complaints, HighestCertificate: highest, Signature: signature})
 }
 
 func wrapTimeout(timeout *pb.Timeout) *pb.ConsensusMessage {
@@ -46,6 +41,24 @@ func wrapCertificates(certificates *pb.CertificateSet, nonce []byte) *pb.Consens
 
 func buildComplaintMessage(committee *signing.Committee, term uint64) signing.Digest {
 	return committee.BuildMessage("complaint", encodeUint64(term))
+}
+
+// pendingPayload holds the further fields that a timeout of release 0.4 signed. They serve only to verify a certificate that it has stored.
+type pendingPayload struct {
+	digest []byte
+	isLost bool
+}
+
+// listPendingPayloads returns one element per certified view.
+func listPendingPayloads(certificate *pb.TimeoutCertificate) []pendingPayload {
+	payloads := make([]pendingPayload, len(certificate.GetCertifiedViews()))
+	digests, isLost := certificate.GetPendingPayloadDigests(), certificate.GetIsPayloadLost()
+	for index := range payloads {
+		if payloads[index].isLost = index < len(isLost) && isLost[index]; index < len(digests) {
+			payloads[index].digest = digests[index]
+		}
+	}
+	return payloads
 }
 
 func buildTimeoutMessage(committee *signing.Committee, term uint64, certified view, pending pendingPayload) signing.Digest {

@@ -162,8 +162,6 @@ func (n *simulatedNode) applyEffects() {
 			n.core.Propose(n.buildPayload())
 		case Execute:
 			n.startExecution(effect.ID, effect.Block)
-		case MarkIrrevocable:
-			n.cluster.checker.recordIrrevocable(n, effect.ID)
 		case Finalize:
 			n.finalizeBlock(effect.ID, effect.Block)
 		case RollBack:

@@ -27,9 +27,8 @@ type pacemaker struct {
 	timeout      *pb.ConsensusMessage
 	retransmitAt time.Duration
 	timeouts     collector
-	// certifiedViews and pendingPayloads hold, by signer, what the signature in timeouts covers.
-	certifiedViews  []view
-	pendingPayloads []pendingPayload
+	// certifiedViews holds, by signer, the view that the signature in timeouts covers.
+	certifiedViews []view
 }
 
 // resetComplaints runs once per term, at the first certificate of a round of at least firstCheckpointRound.
@@ -87,11 +86,7 @@ func (c *Core) advancePacemaker() {
 	}
 	maySignTimeout := c.recovery.isComplete && p.announced.Count() >= c.committee.GetQuorumSize() && !c.isAwaitingPeerTimeouts()
 	if maySignTimeout && !p.timeouts.signers.Contains(c.config.Self) {
-		pending := c.findPendingPayload()
-		p.timeout = addTimeoutSignature(c.committee, c.config.Signer, &pb.Timeout{
-			ComplaintCertificate: c.complaintCertificate, HighestCertificate: c.highest.certificate,
-			PendingPayloadDigest: pending.digest, IsPayloadLost: pending.isLost,
-		})
+		p.timeout = SignTimeout(c.committee, c.config.Signer, c.complaintCertificate, c.highest.certificate)
 		p.retransmitAt = c.now + c.timers.retransmit
 		c.emitEffect(Broadcast{p.timeout})
 		c.collectTimeout(c.config.Self, p.timeout.GetTimeout())
@@ -115,9 +110,6 @@ func (c *Core) handleTimeout(peer int, timeout *pb.Timeout) error {
 	if complaints == nil {
 		return errors.New("timeout has no complaint certificate")
 	}
-	if exceedsDigestSize(timeout.GetPendingPayloadDigest()) {
-		return errors.New("pending_payload_digest is longer than a digest")
-	}
 	err := c.mergeCertificates(&pb.CertificateSet{HighestCertificate: timeout.GetHighestCertificate(), ComplaintCertificate: complaints})
 	if err != nil {
 		return err
@@ -136,13 +128,13 @@ func (c *Core) handleTimeout(peer int, timeout *pb.Timeout) error {
 func (c *Core) collectTimeout(signer int, timeout *pb.Timeout) {
 	p := &c.pacemaker
 	certified := getView(timeout.GetHighestCertificate().GetHeader())
-	if !c.collectSignature(&p.timeouts, signer, buildTimeoutMessage(c.committee, c.term, certified, decodePendingPayload(timeout)), timeout.GetSignature()) {
+	if !c.collectSignature(&p.timeouts, signer, buildTimeoutMessage(c.committee, c.term, certified, pendingPayload{}), timeout.GetSignature()) {
 		return
 	}
 	if p.certifiedViews == nil {
-		p.certifiedViews, p.pendingPayloads = make([]view, c.committee.GetSize()), make([]pendingPayload, c.committee.GetSize())
+		p.certifiedViews = make([]view, c.committee.GetSize())
 	}
-	p.certifiedViews[signer], p.pendingPayloads[signer] = certified, decodePendingPayload(timeout)
+	p.certifiedViews[signer] = certified
 	if !c.verifyThreshold(&p.timeouts, c.committee.GetQuorumSize()) {
 		return
 	}
@@ -150,8 +142,6 @@ func (c *Core) collectTimeout(signer int, timeout *pb.Timeout) {
 	certificate.Signers, certificate.Signatures = p.timeouts.encode()
 	for member := range p.timeouts.signers.All() {
 		certificate.CertifiedViews = append(certificate.CertifiedViews, p.certifiedViews[member].encode())
-		certificate.PendingPayloadDigests = append(certificate.PendingPayloadDigests, p.pendingPayloads[member].digest)
-		certificate.IsPayloadLost = append(certificate.IsPayloadLost, p.pendingPayloads[member].isLost)
 	}
 	c.adoptTimeoutCertificate(certificate)
 }

@@ -17,3 +17,15 @@ func TestComplaintsResetOnlyAtTheFirstCheckpointCertificate(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeoutCertificateOfRelease4WithPendingPayloadsIsValid(t *testing.T) {
+	r, chain := newVotingReplica(t, 3)
+	locked := getView(chain[2].GetHeader())
+	certificate := r.buildTimeoutCertificate(1, locked)
+	certificate.Signatures = nil
+	for index, pending := range []pendingPayload{{digest: []byte("held")}, {digest: []byte("lost"), isLost: true}, {isLost: true}} {
+		certificate.PendingPayloadDigests, certificate.IsPayloadLost = append(certificate.PendingPayloadDigests, pending.digest), append(certificate.IsPayloadLost, pending.isLost)
+		certificate.Signatures = append(certificate.Signatures, r.signers[index+1].Sign(buildTimeoutMessage(r.committee, 1, locked, pending))...)
+	}
+	r.requireVote(true, r.buildBlock(chain[2], 2, "other"), certificate)
+}

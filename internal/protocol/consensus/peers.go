@@ -35,8 +35,6 @@ type peerState struct {
 	nextUpdateAt time.Duration
 	// nextResponseAt limits the rate of block responses that bypass SendBlocks.
 	nextResponseAt time.Duration
-	// nextPayloadAt limits the rate of payload responses.
-	nextPayloadAt time.Duration
 	// readOnlyUntil is the expiry of the peer's last report that it is read-only.
 	readOnlyUntil time.Duration
 }

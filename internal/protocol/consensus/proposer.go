@@ -35,9 +35,6 @@ type proposer struct {
 	retransmitAt time.Duration
 	// ballotDigests holds, by signer, the ballot that the signature in votes covers.
 	ballotDigests []signing.Digest
-	// certifiers signed the certificate. furtherVotes is nil until the later votes make the block irrevocable.
-	certifiers   validatorset.Set
-	furtherVotes *pb.QuorumCertificate
 	// voters holds the validators whose vote has arrived, valid or not, before or after the quorum.
 	voters validatorset.Set
 	// stragglerDeadline is the time until which a vote shows that its signer is worth waiting for.
@@ -72,11 +69,7 @@ func (c *Core) advanceProposer() {
 	if c.findCheckpoint(parent, nextView.round) == nil || c.executor.isExecuting() || c.proposer.node != nil && c.isAwaitingStragglers() {
 		return
 	}
-	if digest, holders := c.findRequiredPayload(c.timeoutCertificate, parent.getView()); digest != nil {
-		c.repeatPayload(digest, holders)
-	} else {
-		c.emitEffect(BuildPayload{nextView.round})
-	}
+	c.emitEffect(BuildPayload{nextView.round})
 }
 
 // isAwaitingStragglers reports whether the next proposal should wait for more votes. A host sends its records ahead
@@ -99,7 +92,7 @@ func (c *Core) isAwaitingStragglers() bool {
 		p.waitDeadline = min(c.now+(c.now-p.proposedAt)/stragglerWaitDivisor, p.stragglerDeadline)
 	}
 	if lacksVoters && p.waitDebt > maxWaitDebt/2 && p.node.getView().round%waitProbeRounds != 0 {
-		return voterCount < c.getIrrevocableVoteCount() && awaitedCount > c.getIrrevocableVoteCount() && !c.checkDeadline(p.waitDeadline)
+		return false
 	}
 	lacksDeciders := lacksVoters || voterCount < awaitedCount && c.demand.LacksDeciders != nil && c.demand.LacksDeciders(p.voters)
 	if lacksDeciders && !c.checkDeadline(p.waitDeadline) {
@@ -131,10 +124,7 @@ func (c *Core) isIdle(parent *blockNode) bool {
 
 // Propose answers a BuildPayload effect, and returns the block ID. It broadcasts before the block is durable. That cannot cause equivocation,
 // because start-up recovery skips the view whatever the disk holds.
-func (c *Core) Propose(payload []byte) signing.Digest { return c.proposeBlock(payload, payload) }
-
-// proposeBlock broadcasts sentPayload, which is payload or nil.
-func (c *Core) proposeBlock(payload, sentPayload []byte) signing.Digest {
+func (c *Core) Propose(payload []byte) signing.Digest {
 	proposedView, parent := c.getNextView(), c.tree.tip
 	checkpoint := c.findCheckpoint(parent, proposedView.round)
 	payloadDigest, parentID := signing.HashPayload(payload), parent.id
@@ -150,10 +140,7 @@ func (c *Core) proposeBlock(payload, sentPayload []byte) signing.Digest {
 	}
 	id := signing.HashBlockHeader(header)
 	block := &pb.Block{Header: header, ParentCertificate: c.highest.certificate, Payload: payload}
-	proposal := &pb.BlockProposal{
-		Block:        &pb.Block{Header: header, ParentCertificate: c.highest.certificate, Payload: sentPayload},
-		OmitsPayload: len(sentPayload) < len(payload), TimeoutCertificate: c.timeoutCertificate, FurtherParentVotes: c.proposer.furtherVotes,
-	}
+	proposal := &pb.BlockProposal{Block: block, TimeoutCertificate: c.timeoutCertificate}
 	message := &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Proposal{Proposal: proposal}}
 	c.emitEffect(Broadcast{message})
 
@@ -190,35 +177,25 @@ func (c *Core) handleVote(signer int, vote *pb.BlockVote) {
 	}
 	p.voters.Add(signer)
 	ballotDigest, _ := signing.DecodeDigest(vote.GetBallotDigest()) // The zero digest names no ballot.
-	if p.votes.signers.Count() >= c.getIrrevocableVoteCount() || !c.collectSignature(&p.votes, signer, c.committee.BuildBallotVoteMessage(p.node.id, ballotDigest), vote.GetSignature()) {
+	if !p.isCollecting() || !c.collectSignature(&p.votes, signer, c.committee.BuildBallotVoteMessage(p.node.id, ballotDigest), vote.GetSignature()) {
 		return
 	}
 	if quorumSize := c.committee.GetQuorumSize(); p.votes.verified.Count() <= 1 && quorumSize > 2*lastBatchVotes {
 		c.verifyThreshold(&p.votes, quorumSize-lastBatchVotes)
 	}
-	if p.ballotDigests[signer] = ballotDigest; p.isCollecting() && c.verifyThreshold(&p.votes, c.committee.GetQuorumSize()) {
-		p.certifiers = p.votes.signers
-		certificate := p.encodeVotes(p.certifiers)
-		certificate.Header = p.node.block.GetHeader()
+	if p.ballotDigests[signer] = ballotDigest; c.verifyThreshold(&p.votes, c.committee.GetQuorumSize()) {
+		certificate := p.buildCertificate()
 		p.stragglerDeadline = c.now + min(c.now-p.proposedAt, c.timers.grace)
 		if c.shouldAnnounceCertificate() {
 			c.emitEffect(Broadcast{wrapCertificates(&pb.CertificateSet{HighestCertificate: certificate}, nil)})
 		}
 		c.adoptQuorumCertificate(certifiedBlock{id: p.node.id, certificate: certificate})
 	}
-	if finalizesParent(p.node.block.GetHeader()) && c.verifyThreshold(&p.votes, c.getIrrevocableVoteCount()) {
-		if further := p.votes.signers.Subtract(p.certifiers); !further.IsEmpty() {
-			p.furtherVotes = p.encodeVotes(further)
-		}
-		p.node.isIrrevocable = true
-		c.reportIrrevocable()
-	}
 }
 
-// encodeVotes returns the collected votes of signers, without a header.
-func (p *proposer) encodeVotes(signers validatorset.Set) *pb.QuorumCertificate {
-	certificate := &pb.QuorumCertificate{Signers: signers.Encode()}
-	for signer := range signers.All() {
+func (p *proposer) buildCertificate() *pb.QuorumCertificate {
+	certificate := &pb.QuorumCertificate{Header: p.node.block.GetHeader(), Signers: p.votes.signers.Encode()}
+	for signer := range p.votes.signers.All() {
 		certificate.Signatures = append(certificate.Signatures, p.votes.claims[signer].Signature...)
 		certificate.BallotDigests = append(certificate.BallotDigests, p.ballotDigests[signer][:]...)
 	}

@@ -20,8 +20,6 @@ type recovery struct {
 	// file changes only from fileAbsent. fileCertificate is the highest one that the file had at the start.
 	file            safetyFileState
 	fileCertificate certifiedBlock
-	// filePayloadDigest is the pending payload that the file had for fileCertificate.
-	filePayloadDigest []byte
 	// minHeight and minHeightError are the arguments of SetMinHeight.
 	minHeight      uint64
 	minHeightError error

@@ -59,7 +59,6 @@ func checkRestore(t *testing.T, hosts []hostState, byzantineCount int) bool {
 	}()
 	c := newCluster(t, len(hosts), 1)
 	c.byzantineCount = byzantineCount
-	c.exceedsByzantineCount = true
 	c.startAll()
 	c.requireProgress(10 * time.Second)
 	disks, files := make([]map[fileAge]simulatedDisk, len(hosts)), make([]map[fileAge]*pb.SafetyState, len(hosts))

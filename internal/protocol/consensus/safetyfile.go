@@ -26,9 +26,7 @@ func (c *Core) RestoreSafetyFile(state *pb.SafetyState) {
 	default:
 		c.recovery.file = filePresent
 		c.restoreState(state)
-		if c.recovery.fileCertificate = c.highest; state.GetEpoch() == c.committee.Epoch {
-			c.recovery.filePayloadDigest = state.GetPendingPayloadDigest()
-		}
+		c.recovery.fileCertificate = c.highest
 	}
 }
 

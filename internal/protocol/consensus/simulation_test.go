@@ -45,7 +45,6 @@ func runRandomFaults(t *testing.T, seed uint64) *cluster {
 		validatorCount = 64
 	}
 	c := newCluster(t, validatorCount, seed)
-	c.exceedsByzantineCount = true
 	replaceable := assignFaultyValidators(c)
 	backups := make([]simulatedDisk, len(replaceable))
 	for _, node := range c.nodes {

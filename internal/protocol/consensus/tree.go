@@ -15,8 +15,7 @@ type blockNode struct {
 	// parent is nil for the root.
 	parent *blockNode
 	// certificate is nil until a verified one is known.
-	certificate   *pb.QuorumCertificate
-	isIrrevocable bool
+	certificate *pb.QuorumCertificate
 }
 
 func (n *blockNode) getView() view     { return getView(n.block.GetHeader()) }

@@ -53,8 +53,6 @@ func (c *Core) handleProposal(peer int, proposal *pb.BlockProposal) error {
 			c.emitEffect(Send{peer, c.voter.vote})
 		}
 		return nil
-	case proposal.GetOmitsPayload():
-		return c.handleReproposal(peer, proposal)
 	}
 	// A block of an earlier version is accepted only with its certificate, so no new one is executed under earlier rules.
 	if version := proposal.GetBlock().GetHeader().GetVersion(); version != signing.ProtocolVersion {
@@ -73,9 +71,6 @@ func (c *Core) handleProposal(peer int, proposal *pb.BlockProposal) error {
 			return err
 		}
 	}
-	if err := c.checkIrrevocability(parent, proposal.GetFurtherParentVotes()); err != nil {
-		return err
-	}
 	c.voter.proposedView, c.voter.proposedAt, c.termTimer.waitingSince = proposedView, c.now, c.now
 	if len(c.voter.waiting) == maxWaitingProposals {
 		c.voter.waiting = slices.Delete(c.voter.waiting, 0, 1)
@@ -87,20 +82,17 @@ func (c *Core) handleProposal(peer int, proposal *pb.BlockProposal) error {
 }
 
 // verifyTermStart checks the first block of a term: a quorum must have timed out in the previous term,
-// none of them with a certificate above parentView, and they must require no other payload. It enters the term.
+// none of them with a certificate above parentView. It enters the term.
 func (c *Core) verifyTermStart(header *pb.BlockHeader, parentView view, certificate *pb.TimeoutCertificate) error {
 	term := header.GetTerm()
 	allowsParent := func(candidate *pb.TimeoutCertificate) bool {
-		if required, _ := c.findRequiredPayload(candidate, parentView); required != nil && !slices.Equal(required, header.GetPayloadDigest()) {
-			return false
-		}
 		return candidate != nil && term > 0 && candidate.GetTerm() == term-1 && !getLockedView(candidate).isAfter(parentView)
 	}
 	if allowsParent(c.timeoutCertificate) {
 		return nil
 	}
 	if !allowsParent(certificate) {
-		return fmt.Errorf("first proposal of term %d has no timeout certificate that allows its payload and the parent view %v", term, parentView)
+		return fmt.Errorf("first proposal of term %d has no timeout certificate that allows the parent view %v", term, parentView)
 	}
 	if err := verifyTimeoutCertificate(c.committee, certificate); err != nil {
 		return err

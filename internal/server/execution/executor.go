@@ -73,8 +73,6 @@ func (e *Executor) Speculate(id signing.Digest, block *pb.Block) *ExecutedBlock 
 	return executed
 }
 
-// GetSpeculatedResult returns the result of the block between Speculate and Finalize.
-func (e *Executor) GetSpeculatedResult() *ledger.Result { return e.finalized.speculated.Result }
 
 // Finalize appends the entries of the speculated block to the store.
 func (e *Executor) Finalize(id signing.Digest, block *pb.Block) *ExecutedBlock {

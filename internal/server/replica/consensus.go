@@ -87,8 +87,6 @@ func (r *Replica) applyEffects() (hasExecuted bool) {
 			r.core.HandleExecuted(effect.ID, r.executeBlock(effect.ID, effect.Block))
 			r.environment.RecordStepSince(trace.VoterExecution, startedAt)
 			hasExecuted = true
-		case consensus.MarkIrrevocable:
-			r.voter.AdoptAdmitted(effect.ID, r.executor.GetSpeculatedResult())
 		case consensus.Finalize:
 			startedAt := r.environment.GetElapsed()
 			r.finalizeBlock(effect.ID, effect.Block)

@@ -24,7 +24,7 @@ import (
 // Voter turns evidence and judgments into this validator's statements. It implements evidence.Handler.
 //
 // The fast path acknowledges, checks and judges an attempt as soon as it is in a proposed block, and sends the vote once that block
-// is irrevocable. Periodic reconciliation with the ledger repairs whatever that path loses: orphaned blocks, dropped pushes and ballots, restarts.
+// is finalized. Periodic reconciliation with the ledger repairs whatever that path loses: orphaned blocks, dropped pushes and ballots, restarts.
 type Voter struct {
 	config     Config
 	evidence   *evidence.Service
@@ -72,7 +72,7 @@ type task struct {
 	createdAt time.Duration
 	// parkedUntil is 0 while the task is in orderedTasks.
 	parkedUntil time.Duration
-	// admitted is the ledger's record, once the attempt is in an irrevocable or finalized block.
+	// admitted is the ledger's record, once the attempt is in a finalized block.
 	admitted   *ledger.Attempt
 	admittedAt time.Duration
 	// verdictStep is the result of classifyVerdict at admittedAt.
@@ -260,8 +260,8 @@ func (v *Voter) forgetProposedPositions() {
 	}
 }
 
-// AdoptAdmitted starts the tasks of the attempts that an irrevocable or finalized block has admitted, and so releases their verdicts.
-func (v *Voter) AdoptAdmitted(blockID signing.Digest, result *ledger.Result) {
+// adoptAdmitted starts the tasks of the attempts that a finalized block has admitted, and so releases their verdicts.
+func (v *Voter) adoptAdmitted(blockID signing.Digest, result *ledger.Result) {
 	for _, id := range result.Admitted {
 		if attempt := v.config.Speculative.FindAttempt(id); attempt != nil {
 			v.ensureTask(id).setProposingBlock(blockID)
@@ -272,7 +272,7 @@ func (v *Voter) AdoptAdmitted(blockID signing.Digest, result *ledger.Result) {
 
 // HandleFinalized starts and ends the tasks of the attempts that a finalized block has admitted and closed.
 func (v *Voter) HandleFinalized(blockID signing.Digest, result *ledger.Result) {
-	v.AdoptAdmitted(blockID, result)
+	v.adoptAdmitted(blockID, result)
 	v.finalizeAvailability(result.Available...)
 	v.pruneDissents()
 	v.startCountedRedraws()

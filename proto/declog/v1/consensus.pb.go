@@ -38,8 +38,6 @@ type ConsensusMessage struct {
 	//	*ConsensusMessage_BlockResponse
 	//	*ConsensusMessage_LatencyProbe
 	//	*ConsensusMessage_LatencyAnswer
-	//	*ConsensusMessage_PayloadRequest
-	//	*ConsensusMessage_PayloadResponse
 	//	*ConsensusMessage_MissedView
 	Body          isConsensusMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -182,24 +180,6 @@ func (x *ConsensusMessage) GetLatencyAnswer() *LatencyProbe {
 	return nil
 }
 
-func (x *ConsensusMessage) GetPayloadRequest() []byte {
-	if x != nil {
-		if x, ok := x.Body.(*ConsensusMessage_PayloadRequest); ok {
-			return x.PayloadRequest
-		}
-	}
-	return nil
-}
-
-func (x *ConsensusMessage) GetPayloadResponse() []byte {
-	if x != nil {
-		if x, ok := x.Body.(*ConsensusMessage_PayloadResponse); ok {
-			return x.PayloadResponse
-		}
-	}
-	return nil
-}
-
 func (x *ConsensusMessage) GetMissedView() *ConsensusView {
 	if x != nil {
 		if x, ok := x.Body.(*ConsensusMessage_MissedView); ok {
@@ -257,15 +237,6 @@ type ConsensusMessage_LatencyAnswer struct {
 	LatencyAnswer *LatencyProbe `protobuf:"bytes,11,opt,name=latency_answer,json=latencyAnswer,proto3,oneof"`
 }
 
-type ConsensusMessage_PayloadRequest struct {
-	// The digest of a payload that the first block of a term must repeat, and that payload.
-	PayloadRequest []byte `protobuf:"bytes,12,opt,name=payload_request,json=payloadRequest,proto3,oneof"`
-}
-
-type ConsensusMessage_PayloadResponse struct {
-	PayloadResponse []byte `protobuf:"bytes,13,opt,name=payload_response,json=payloadResponse,proto3,oneof"`
-}
-
 type ConsensusMessage_MissedView struct {
 	// The sender's highest certified view, whose blocks it lacks. It has voted neither in that view nor in a later one.
 	MissedView *ConsensusView `protobuf:"bytes,14,opt,name=missed_view,json=missedView,proto3,oneof"`
@@ -292,10 +263,6 @@ func (*ConsensusMessage_BlockResponse) isConsensusMessage_Body() {}
 func (*ConsensusMessage_LatencyProbe) isConsensusMessage_Body() {}
 
 func (*ConsensusMessage_LatencyAnswer) isConsensusMessage_Body() {}
-
-func (*ConsensusMessage_PayloadRequest) isConsensusMessage_Body() {}
-
-func (*ConsensusMessage_PayloadResponse) isConsensusMessage_Body() {}
 
 func (*ConsensusMessage_MissedView) isConsensusMessage_Body() {}
 
@@ -412,12 +379,8 @@ type BlockProposal struct {
 	Block *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
 	// In round 1: ends the previous term.
 	TimeoutCertificate *TimeoutCertificate `protobuf:"bytes,2,opt,name=timeout_certificate,json=timeoutCertificate,proto3" json:"timeout_certificate,omitempty"`
-	// Votes beyond the parent's certificate that make the parent irrevocable. It has no header.
-	FurtherParentVotes *QuorumCertificate `protobuf:"bytes,3,opt,name=further_parent_votes,json=furtherParentVotes,proto3" json:"further_parent_votes,omitempty"`
-	// The block repeats the payload of an earlier one, which this message omits.
-	OmitsPayload  bool `protobuf:"varint,4,opt,name=omits_payload,json=omitsPayload,proto3" json:"omits_payload,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BlockProposal) Reset() {
@@ -462,20 +425,6 @@ func (x *BlockProposal) GetTimeoutCertificate() *TimeoutCertificate {
 		return x.TimeoutCertificate
 	}
 	return nil
-}
-
-func (x *BlockProposal) GetFurtherParentVotes() *QuorumCertificate {
-	if x != nil {
-		return x.FurtherParentVotes
-	}
-	return nil
-}
-
-func (x *BlockProposal) GetOmitsPayload() bool {
-	if x != nil {
-		return x.OmitsPayload
-	}
-	return false
 }
 
 type BlockVote struct {
@@ -658,16 +607,12 @@ func (x *ComplaintCertificate) GetSignatures() []byte {
 type Timeout struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	ComplaintCertificate *ComplaintCertificate  `protobuf:"bytes,1,opt,name=complaint_certificate,json=complaintCertificate,proto3" json:"complaint_certificate,omitempty"`
-	// Set once a quorum has announced the same. Covers the term, the view of highest_certificate and the fields after it.
+	// Set once a quorum has announced the same. Covers the term and the view of highest_certificate.
 	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Absent without a signature, and before the first certified block.
 	HighestCertificate *QuorumCertificate `protobuf:"bytes,3,opt,name=highest_certificate,json=highestCertificate,proto3" json:"highest_certificate,omitempty"`
-	// Empty, or the payload digest of the sender's latest child of that certified block.
-	PendingPayloadDigest []byte `protobuf:"bytes,4,opt,name=pending_payload_digest,json=pendingPayloadDigest,proto3" json:"pending_payload_digest,omitempty"`
-	// The sender has lost that payload. Without a digest, it has no safety file and may have lost any payload.
-	IsPayloadLost bool `protobuf:"varint,5,opt,name=is_payload_lost,json=isPayloadLost,proto3" json:"is_payload_lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Timeout) Reset() {
@@ -721,20 +666,6 @@ func (x *Timeout) GetHighestCertificate() *QuorumCertificate {
 	return nil
 }
 
-func (x *Timeout) GetPendingPayloadDigest() []byte {
-	if x != nil {
-		return x.PendingPayloadDigest
-	}
-	return nil
-}
-
-func (x *Timeout) GetIsPayloadLost() bool {
-	if x != nil {
-		return x.IsPayloadLost
-	}
-	return false
-}
-
 // TimeoutCertificate holds the signed timeouts of a quorum, and starts the next term.
 type TimeoutCertificate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -744,7 +675,7 @@ type TimeoutCertificate struct {
 	Signatures []byte `protobuf:"bytes,3,opt,name=signatures,proto3" json:"signatures,omitempty"`
 	// The view of each signer's highest certificate, in the order of the signatures.
 	CertifiedViews []*ConsensusView `protobuf:"bytes,4,rep,name=certified_views,json=certifiedViews,proto3" json:"certified_views,omitempty"`
-	// In the same order. Releases before 0.4 stored none.
+	// In the same order. Only the signatures of release 0.4 cover them, and they have no other effect.
 	PendingPayloadDigests [][]byte `protobuf:"bytes,5,rep,name=pending_payload_digests,json=pendingPayloadDigests,proto3" json:"pending_payload_digests,omitempty"`
 	IsPayloadLost         []bool   `protobuf:"varint,6,rep,packed,name=is_payload_lost,json=isPayloadLost,proto3" json:"is_payload_lost,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -1276,8 +1207,6 @@ type SafetyState struct {
 	// The replica neither votes nor proposes in this view or an earlier one.
 	VotedView *ConsensusView `protobuf:"bytes,3,opt,name=voted_view,json=votedView,proto3" json:"voted_view,omitempty"`
 	Epoch     uint64         `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// As in Timeout, for the highest of certificates.
-	PendingPayloadDigest []byte `protobuf:"bytes,6,opt,name=pending_payload_digest,json=pendingPayloadDigest,proto3" json:"pending_payload_digest,omitempty"`
 	// Checkpoints that the replica held before a start, and that its log has not reached again. While there is one,
 	// certificates may be those of another history.
 	TrustedCheckpoints []*Checkpoint `protobuf:"bytes,7,rep,name=trusted_checkpoints,json=trustedCheckpoints,proto3" json:"trusted_checkpoints,omitempty"`
@@ -1343,13 +1272,6 @@ func (x *SafetyState) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *SafetyState) GetPendingPayloadDigest() []byte {
-	if x != nil {
-		return x.PendingPayloadDigest
-	}
-	return nil
-}
-
 func (x *SafetyState) GetTrustedCheckpoints() []*Checkpoint {
 	if x != nil {
 		return x.TrustedCheckpoints
@@ -1361,7 +1283,7 @@ var File_declog_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x19declog/v1/consensus.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\"\xb8\x06\n" +
+	"\x19declog/v1/consensus.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\"\x8f\x06\n" +
 	"\x10ConsensusMessage\x126\n" +
 	"\bproposal\x18\x01 \x01(\v2\x18.declog.v1.BlockProposalH\x00R\bproposal\x12*\n" +
 	"\x04vote\x18\x02 \x01(\v2\x14.declog.v1.BlockVoteH\x00R\x04vote\x124\n" +
@@ -1374,24 +1296,20 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\x0eblock_response\x18\t \x01(\v2\x18.declog.v1.BlockResponseH\x00R\rblockResponse\x12>\n" +
 	"\rlatency_probe\x18\n" +
 	" \x01(\v2\x17.declog.v1.LatencyProbeH\x00R\flatencyProbe\x12@\n" +
-	"\x0elatency_answer\x18\v \x01(\v2\x17.declog.v1.LatencyProbeH\x00R\rlatencyAnswer\x12)\n" +
-	"\x0fpayload_request\x18\f \x01(\fH\x00R\x0epayloadRequest\x12+\n" +
-	"\x10payload_response\x18\r \x01(\fH\x00R\x0fpayloadResponse\x12;\n" +
+	"\x0elatency_answer\x18\v \x01(\v2\x17.declog.v1.LatencyProbeH\x00R\rlatencyAnswer\x12;\n" +
 	"\vmissed_view\x18\x0e \x01(\v2\x18.declog.v1.ConsensusViewH\x00R\n" +
 	"missedViewB\x06\n" +
-	"\x04body\"V\n" +
+	"\x04bodyJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eR\x0fpayload_requestR\x10payload_response\"V\n" +
 	"\fLatencyProbe\x12\x1c\n" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12(\n" +
 	"\x10sync_duration_ns\x18\x02 \x01(\x03R\x0esyncDurationNs\"9\n" +
 	"\rConsensusView\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"\xfc\x01\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\xb8\x01\n" +
 	"\rBlockProposal\x12&\n" +
 	"\x05block\x18\x01 \x01(\v2\x10.declog.v1.BlockR\x05block\x12N\n" +
-	"\x13timeout_certificate\x18\x02 \x01(\v2\x1d.declog.v1.TimeoutCertificateR\x12timeoutCertificate\x12N\n" +
-	"\x14further_parent_votes\x18\x03 \x01(\v2\x1c.declog.v1.QuorumCertificateR\x12furtherParentVotes\x12#\n" +
-	"\romits_payload\x18\x04 \x01(\bR\fomitsPayload\"i\n" +
+	"\x13timeout_certificate\x18\x02 \x01(\v2\x1d.declog.v1.TimeoutCertificateR\x12timeoutCertificateJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05R\x14further_parent_votesR\romits_payload\"i\n" +
 	"\tBlockVote\x12\x19\n" +
 	"\bblock_id\x18\x01 \x01(\fR\ablockId\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12#\n" +
@@ -1404,13 +1322,11 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\asigners\x18\x02 \x01(\fR\asigners\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x03 \x01(\fR\n" +
-	"signatures\"\xaa\x02\n" +
+	"signatures\"\x81\x02\n" +
 	"\aTimeout\x12T\n" +
 	"\x15complaint_certificate\x18\x01 \x01(\v2\x1f.declog.v1.ComplaintCertificateR\x14complaintCertificate\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12M\n" +
-	"\x13highest_certificate\x18\x03 \x01(\v2\x1c.declog.v1.QuorumCertificateR\x12highestCertificate\x124\n" +
-	"\x16pending_payload_digest\x18\x04 \x01(\fR\x14pendingPayloadDigest\x12&\n" +
-	"\x0fis_payload_lost\x18\x05 \x01(\bR\risPayloadLost\"\x85\x02\n" +
+	"\x13highest_certificate\x18\x03 \x01(\v2\x1c.declog.v1.QuorumCertificateR\x12highestCertificateJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06R\x16pending_payload_digestR\x0fis_payload_lost\"\x85\x02\n" +
 	"\x12TimeoutCertificate\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\asigners\x18\x02 \x01(\fR\asigners\x12\x1e\n" +
@@ -1452,15 +1368,14 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\tvalidator\x18\x03 \x01(\tR\tvalidator\x12\x1d\n" +
 	"\n" +
 	"slot_bytes\x18\x04 \x01(\x04R\tslotBytes\x12,\n" +
-	"\x05state\x18\x05 \x01(\v2\x16.declog.v1.SafetyStateR\x05state\"\xca\x02\n" +
+	"\x05state\x18\x05 \x01(\v2\x16.declog.v1.SafetyStateR\x05state\"\xb2\x02\n" +
 	"\vSafetyState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12=\n" +
 	"\fcertificates\x18\x02 \x01(\v2\x19.declog.v1.CertificateSetR\fcertificates\x127\n" +
 	"\n" +
 	"voted_view\x18\x03 \x01(\v2\x18.declog.v1.ConsensusViewR\tvotedView\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x124\n" +
-	"\x16pending_payload_digest\x18\x06 \x01(\fR\x14pendingPayloadDigest\x12F\n" +
-	"\x13trusted_checkpoints\x18\a \x03(\v2\x15.declog.v1.CheckpointR\x12trustedCheckpointsJ\x04\b\x05\x10\x06R\x0funcounted_drawsB\x9e\x01\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12F\n" +
+	"\x13trusted_checkpoints\x18\a \x03(\v2\x15.declog.v1.CheckpointR\x12trustedCheckpointsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aR\x0funcounted_drawsR\x16pending_payload_digestB\x9e\x01\n" +
 	"\rcom.declog.v1B\x0eConsensusProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -1514,27 +1429,26 @@ var file_declog_v1_consensus_proto_depIdxs = []int32{
 	2,  // 11: declog.v1.ConsensusMessage.missed_view:type_name -> declog.v1.ConsensusView
 	17, // 12: declog.v1.BlockProposal.block:type_name -> declog.v1.Block
 	8,  // 13: declog.v1.BlockProposal.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
-	18, // 14: declog.v1.BlockProposal.further_parent_votes:type_name -> declog.v1.QuorumCertificate
-	6,  // 15: declog.v1.Timeout.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
-	18, // 16: declog.v1.Timeout.highest_certificate:type_name -> declog.v1.QuorumCertificate
-	2,  // 17: declog.v1.TimeoutCertificate.certified_views:type_name -> declog.v1.ConsensusView
-	18, // 18: declog.v1.CertificateSet.highest_certificate:type_name -> declog.v1.QuorumCertificate
-	8,  // 19: declog.v1.CertificateSet.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
-	6,  // 20: declog.v1.CertificateSet.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
-	2,  // 21: declog.v1.ProgressReport.certified_view:type_name -> declog.v1.ConsensusView
-	9,  // 22: declog.v1.CertificateUpdate.certificates:type_name -> declog.v1.CertificateSet
-	18, // 23: declog.v1.BlockRequest.root_proof:type_name -> declog.v1.QuorumCertificate
-	17, // 24: declog.v1.BlockResponse.blocks:type_name -> declog.v1.Block
-	18, // 25: declog.v1.BlockResponse.certificate:type_name -> declog.v1.QuorumCertificate
-	16, // 26: declog.v1.SafetyRecord.state:type_name -> declog.v1.SafetyState
-	9,  // 27: declog.v1.SafetyState.certificates:type_name -> declog.v1.CertificateSet
-	2,  // 28: declog.v1.SafetyState.voted_view:type_name -> declog.v1.ConsensusView
-	19, // 29: declog.v1.SafetyState.trusted_checkpoints:type_name -> declog.v1.Checkpoint
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	6,  // 14: declog.v1.Timeout.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
+	18, // 15: declog.v1.Timeout.highest_certificate:type_name -> declog.v1.QuorumCertificate
+	2,  // 16: declog.v1.TimeoutCertificate.certified_views:type_name -> declog.v1.ConsensusView
+	18, // 17: declog.v1.CertificateSet.highest_certificate:type_name -> declog.v1.QuorumCertificate
+	8,  // 18: declog.v1.CertificateSet.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
+	6,  // 19: declog.v1.CertificateSet.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
+	2,  // 20: declog.v1.ProgressReport.certified_view:type_name -> declog.v1.ConsensusView
+	9,  // 21: declog.v1.CertificateUpdate.certificates:type_name -> declog.v1.CertificateSet
+	18, // 22: declog.v1.BlockRequest.root_proof:type_name -> declog.v1.QuorumCertificate
+	17, // 23: declog.v1.BlockResponse.blocks:type_name -> declog.v1.Block
+	18, // 24: declog.v1.BlockResponse.certificate:type_name -> declog.v1.QuorumCertificate
+	16, // 25: declog.v1.SafetyRecord.state:type_name -> declog.v1.SafetyState
+	9,  // 26: declog.v1.SafetyState.certificates:type_name -> declog.v1.CertificateSet
+	2,  // 27: declog.v1.SafetyState.voted_view:type_name -> declog.v1.ConsensusView
+	19, // 28: declog.v1.SafetyState.trusted_checkpoints:type_name -> declog.v1.Checkpoint
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_consensus_proto_init() }
@@ -1555,8 +1469,6 @@ func file_declog_v1_consensus_proto_init() {
 		(*ConsensusMessage_BlockResponse)(nil),
 		(*ConsensusMessage_LatencyProbe)(nil),
 		(*ConsensusMessage_LatencyAnswer)(nil),
-		(*ConsensusMessage_PayloadRequest)(nil),
-		(*ConsensusMessage_PayloadResponse)(nil),
 		(*ConsensusMessage_MissedView)(nil),
 	}
 	type x struct{}
