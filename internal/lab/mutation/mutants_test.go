@@ -550,7 +550,7 @@ var mutants = []mutant{
 	},
 	{
 		"a dissent is durable before its rationale is dispersed",
-		[]patch{{"internal/server/replica/rationales.go", "r.syncer.RunAfterSharedSync", "func(callback func()) { callback() }"}},
+		[]patch{{"internal/server/replica/rationales.go", "r.syncer.RunAfterSync", "func(callback func()) { callback() }"}},
 		simPackage, "TestDissentBecomesDurableWithoutAQuorum", "when its rationale is sent",
 	},
 	{

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -33,21 +34,29 @@ func TestEverySignedRationaleIsDurable(t *testing.T) {
 			}
 		}
 		s.startNodes()
-		s.checkCommitResumes()
+		wasQueued := map[signing.Digest]bool{}
 		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
 			for _, digest := range listRationaleDigests(message.GetBallot()) {
 				author := s.nodes[require.Value(ballot.Decode(message.GetBallot())).GetValidator()].process
-				store, _ := s.checker.recoverDurableState(author)
 				_, liveErr := author.store.GetRationale(digest) // A shared digest has no plain text.
-				if _, err := store.GetRationale(digest); !store.IsRationaleQueued(digest) || liveErr == nil && err != nil {
-					s.failf("%v sent a vote before its rationale was durable: %v", author, err)
+				if !wasQueued[digest] || author.store.IsRationaleQueued(digest) {
+					s.failf("%v sent a vote before its rationale was durable", author)
 				}
 				checkedCounts[liveErr == nil]++
 			}
-			return isRationaleMessage(message) // All texts thus stay queued.
+			if message.GetRationale().GetOffer() != nil {
+				for _, n := range s.nodes {
+					queue, _ := n.process.store.PeekRationales(math.MaxInt)
+					for _, queued := range queue {
+						wasQueued[queued.Digest] = true
+					}
+				}
+			}
+			return false
 		}
+		s.checkCommitResumes()
 		stopLoad := s.startSteadyLoad(30 * time.Millisecond)
-		s.runFor(time.Second)
+		s.runFor(2 * time.Second)
 		stopLoad()
 		if s.network.dropsMessage = nil; len(checkedCounts) < 2 {
 			s.failf("the ballots had %d own and %d shared digests, expected both", checkedCounts[true], checkedCounts[false])

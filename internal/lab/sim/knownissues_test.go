@@ -11,17 +11,6 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-func TestRationaleSurvivesTheLossOfItsAuthorRightAfterTheVote(t *testing.T) {
-	runWithoutHeal(t, func(s *simulation) {
-		s.startClusterWithFastJudge()
-		decision := s.decideOne()
-		s.nodes[0].eraseDisk()
-		s.nodes[0].start()
-		s.runFor(2 * dispersalDeadline)
-		knownbug.ExpectFailure(t, "P1", s.nodes[1].findRationale(decision, 0), "durable")
-	})
-}
-
 // checkCommitDespiteStallingLeaders lets f leaders in a row propose only the first two blocks of their terms.
 func (s *simulation) checkCommitDespiteStallingLeaders() error {
 	leaders, lastFaultyTerm := s.listLeaders(s.log.ByzantineCount+2), s.getTerm()+uint64(s.log.ByzantineCount)-1

@@ -35,6 +35,25 @@ func (s *simulation) decideOne() *verify.Decision {
 	return s.checker.entries[submitted.receipt.GetEntry().GetIndex()]
 }
 
+// queuedText stands for a text that release 0.4 has signed before its dispersal, or that the conversion has queued.
+const queuedText = "a text that awaits its dispersal"
+
+// queueRationales gives the node queuedText on each decision.
+func (n *node) queueRationales(decisions ...*verify.Decision) {
+	for _, decision := range decisions {
+		key := rationale.DeriveKey(n.requestsByID[decision.ProposalID].source.Bundle)
+		n.process.store.QueueRationale(key.EncryptText([]byte(queuedText), decision.Entry.GetHeight()))
+	}
+}
+
+func (s *simulation) checkQueuedRationales(decisions []*verify.Decision, author, reader *node) {
+	for _, decision := range decisions {
+		if err := reader.findRationaleText(decision, author.validator, []byte(queuedText)); err != nil {
+			s.failf("the queued rationale of %v on entry %d is unreadable: %v", author, decision.Index, err)
+		}
+	}
+}
+
 func TestUnsealedRationaleSurvivesTheLossOfItsAuthor(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startClusterWithFastJudge()
@@ -54,12 +73,13 @@ func TestUnsealedRationaleSurvivesTheLossOfItsAuthor(t *testing.T) {
 func TestReaderIsToldThatARationaleIsNotYetDurable(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startClusterWithFastJudge()
-		s.network.dropsMessage = isRationaleMessage
 		decision := s.decideOne()
+		s.network.dropsMessage = isRationaleMessage
+		s.nodes[0].queueRationales(decision)
 		for _, expected := range []error{rationale.ErrNotDurable, nil} {
 			s.runFor(5 * time.Second)
-			isQueued := s.nodes[0].process.store.IsRationaleQueued(sha256.Sum256([]byte(formatRationale(0, decision.ProposalID))))
-			if err := s.nodes[1].findRationale(decision, 0); !errors.Is(err, expected) || isQueued != (expected != nil) {
+			isQueued := s.nodes[0].process.store.IsRationaleQueued(sha256.Sum256([]byte(queuedText)))
+			if err := s.nodes[1].findRationaleText(decision, 0, []byte(queuedText)); !errors.Is(err, expected) || isQueued != (expected != nil) {
 				s.failf("the search returned error %v and IsRationaleQueued %t, expected error %v", err, isQueued, expected)
 			}
 			s.network.dropsMessage = nil
@@ -69,26 +89,31 @@ func TestReaderIsToldThatARationaleIsNotYetDurable(t *testing.T) {
 
 func TestQueuedRationalesSurviveEvictionAndAPowerLoss(t *testing.T) {
 	runScenario(t, func(s *simulation) {
-		s.startClusterWithRationales(4, 0)
+		s.startCluster(committee{validatorCount: 4, retention: longRetention})
+		decisions := []*verify.Decision{s.decideOne(), s.decideOne(), s.decideOne()}
 		s.network.dropsMessage = isRationaleMessage
-		decisions, stopLoad := []*verify.Decision{s.decideOne(), s.decideOne(), s.decideOne()}, s.startSteadyLoad(archiveLoadInterval)
+		s.nodes[0].queueRationales(decisions...)
+		stopLoad := s.startSteadyLoad(archiveLoadInterval)
 		s.runUntilEvicted(s.nodes)
 		stopLoad()
 		s.nodes[0].cutPower()
 		s.nodes[0].start()
 		s.network.dropsMessage = nil
 		s.runFor(5 * time.Second)
-		s.checkRationales(decisions, s.nodes[0], s.nodes[1:2])
+		s.checkQueuedRationales(decisions, s.nodes[0], s.nodes[1])
 	})
 }
 
 func TestRationalesThatAreQueuedAtTheEndOfAnEpochAreDispersedBeforeTheHandoverEnds(t *testing.T) {
 	runScenario(t, func(s *simulation) {
-		spares := s.startClusterWithRationales(4, 2)
+		spares := s.createGrowingCluster(committee{validatorCount: 4, retention: longRetention}, 2)
+		s.startNodes()
+		decisions := []*verify.Decision{s.decideOne(), s.decideOne(), s.decideOne()}
 		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
 			return message.GetRationale().GetOffer().GetShard() != nil || message.GetRationale().GetOffer().GetPacked() != nil
 		}
-		decisions := []*verify.Decision{s.decideOne(), s.decideOne(), s.decideOne()}
+		s.nodes[0].queueRationales(decisions...)
+		s.nodes[1].queueRationales(decisions...)
 		s.operator.changeMembership(spares, s.nodes[:1])
 		s.runUntilChanged()
 		if s.runFor(30 * time.Second); spares[0].findStatusError() == nil {
@@ -97,27 +122,31 @@ func TestRationalesThatAreQueuedAtTheEndOfAnEpochAreDispersedBeforeTheHandoverEn
 		s.network.dropsMessage = nil
 		s.runUntil(repairTimeout, time.Millisecond, spares[0].findStatusError)
 		s.nodes[0].retire()
-		s.checkRationales(decisions, s.nodes[0], spares[1:])
+		s.checkQueuedRationales(decisions, s.nodes[0], spares[1])
 		s.runFor(2 * dispersalDeadline)
-		s.checkRationales(decisions, s.nodes[1], spares[1:])
+		s.checkQueuedRationales(decisions, s.nodes[1], spares[1])
 	})
 }
 
 func TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startClusterWithFastJudge()
-		// The first decision occupies the disperser, so that the next two share a bundle.
+		// The first proposal occupies the disperser, so that the next two share a bundle.
 		s.network.dropsMessage = isRationaleMessage
-		s.decideOne()
+		s.submit(requestOptions{})
 		s.runFor(dispersalDeadline)
-		spared, leaked := s.decideOne(), s.decideLeak()
-		secret := []byte(formatRationale(0, leaked.proposalID))
-		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
-			if bytes.Contains(signing.Marshal(message), secret) {
-				s.failf("a peer message has a rationale as plain text")
+		sparedRequest := s.submit(requestOptions{})
+		s.runAfter(500*time.Millisecond, func() {
+			s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+				if bytes.Contains(signing.Marshal(message), []byte("validator 0 on ")) {
+					s.failf("a peer message has a rationale as plain text")
+				}
+				return false
 			}
-			return false
-		}
+		})
+		leaked := s.decideLeak()
+		spared := s.checker.entries[sparedRequest.receipt.GetEntry().GetIndex()]
+		secret := []byte(formatRationale(0, leaked.proposalID))
 		s.runFor(5 * time.Second)
 		redacted, reader := s.checker.entries[leaked.receipt.GetEntry().GetIndex()], s.nodes[1]
 		requireNoError(reader.findRationale(redacted, 0))
@@ -290,7 +319,9 @@ func TestVotesOmitTheirRationalesWhileTheQueueIsFull(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startClusterWithFastJudge()
 		store := s.nodes[0].process.store
-		s.network.dropsMessage = isRationaleMessage
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			return message.GetRationale().GetOffer().GetBundle().GetEncoding().GetPackedSize() >= tinyHotBytes/16
+		}
 		store.QueueRationale(storage.QueuedRationale{Ciphertext: make([]byte, tinyHotBytes/16)})
 		for _, isExpected := range []bool{false, true} {
 			decision := s.decideOne()

@@ -204,6 +204,7 @@ func (s *simulation) startClusterWithFastJudge() (spares []*node) {
 	}
 	s.startNodes()
 	s.checkCommitResumes()
+	s.checker.checkReplicas()
 	return spares
 }
 

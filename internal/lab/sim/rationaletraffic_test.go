@@ -29,8 +29,8 @@ func TestSlowRoundsCauseNoFurtherCopiesOfRationales(t *testing.T) {
 		}
 		s.submitAtRate(4, 12*time.Second, requestOptions{})
 		s.runUntilAnswered()
-		if len(roots) < 2*len(s.nodes) || copyCount != byzantineCount*len(roots) || pollCount > 0 {
-			s.failf("%d bundles took %d copies and %d polls, expected two bundles per validator, %d copies each and no poll", len(roots), copyCount, pollCount, byzantineCount)
+		if len(roots) < 2*len(s.nodes) || copyCount != 2*byzantineCount*len(roots) || pollCount > 0 {
+			s.failf("%d bundles took %d copies and %d polls, expected two bundles per validator, %d copies each and no poll", len(roots), copyCount, pollCount, 2*byzantineCount)
 		}
 	})
 }

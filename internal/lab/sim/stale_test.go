@@ -7,6 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 func TestEvidenceThatAnOutageMadeStaleIsRefused(t *testing.T) {
@@ -56,8 +57,8 @@ func TestEndorsementsOfAnOrphanedAttemptRefuseAStaleRetry(t *testing.T) {
 			return message.GetConsensus().GetVote() != nil && !r.endorsedBy.IsEmpty()
 		}
 		s.runUntil(time.Second, 100*time.Microsecond, func() error {
-			if r.endorsedBy.Count() < len(s.nodes) {
-				return errors.New("not all judges have endorsed the first attempt")
+			if r.endorsedBy.Subtract(validatorset.New(leader.validator)).Count() < len(s.nodes)-1 {
+				return errors.New("not all followers have endorsed the first attempt")
 			}
 			return nil
 		})

@@ -19,8 +19,8 @@ const (
 	MaxRationaleBundleBytes = 2 << 20
 	// MaxSegmentRationaleBundles bundles of one author end a segment. It is part of the archive's format.
 	MaxSegmentRationaleBundles = 256
-	// maxUnsealedRationaleBundles per author lets dispersal continue while a full segment awaits its seal.
-	maxUnsealedRationaleBundles = 2 * MaxSegmentRationaleBundles
+	// maxUnsealedRationaleBundles per author lets dispersal continue while segments await their seals.
+	maxUnsealedRationaleBundles, maxUnsealedVersion4Bundles = 8 * MaxSegmentRationaleBundles, 2 * MaxSegmentRationaleBundles
 	// MaxRationaleAcknowledgementBytes bounds an encoded pb.RationaleAcknowledgements.
 	MaxRationaleAcknowledgementBytes = maxAcknowledgementBytes
 	// firstAcknowledgementField is the lowest field number of pb.RationaleAcknowledgements.
@@ -86,7 +86,15 @@ func (l *Ledger) GetNextRationaleNumber(author string) (number uint64, hasCapaci
 	if state.lastDurable != nil {
 		number = state.lastDurable.GetNumber() + 1
 	}
+	if !l.getRules().HasFrequentRationaleBundles {
+		return number, state.unsealedCount < maxUnsealedVersion4Bundles
+	}
 	return number, state.unsealedCount < maxUnsealedRationaleBundles
+}
+
+// CountUnsealedRationaleBundles returns the number of the author's durable bundles that no sealed segment has.
+func (l *Ledger) CountUnsealedRationaleBundles(author string) int {
+	return l.archive.rationales.getAuthor(author).unsealedCount
 }
 
 // HasRationaleAcknowledgement reports whether the validator counts as a holder of the candidate, and with needsCheck as its checker.

@@ -77,6 +77,8 @@ type Rules struct {
 
 	// HasRationaleBundles tracks the storage of the bundles in which validators disperse their rationales.
 	HasRationaleBundles bool
+	// HasFrequentRationaleBundles raises the limit of unsealed bundles, because each vote waits for one.
+	HasFrequentRationaleBundles bool
 
 	// BindsActionsToEntries lets resolutions and labels refer to an entry that is dated in the future.
 	BindsActionsToEntries bool
@@ -168,7 +170,8 @@ func buildRules(version int) Rules {
 
 		HasObservedDomains: version >= 4,
 
-		HasRationaleBundles: version >= 4,
+		HasRationaleBundles:         version >= 4,
+		HasFrequentRationaleBundles: version >= 5,
 
 		BindsActionsToEntries: version >= 4,
 		HasReviewers:          version >= 4,

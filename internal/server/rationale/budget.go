@@ -13,6 +13,8 @@ const (
 	bytesPerEntry  = 2 << 10
 	bytesPerSecond = 16 << 10
 	maxBurstBytes  = 16 << 20
+	// maxAdmissionBytes is the usage from which an author takes no further text. The rest of the burst is for the texts that it has taken.
+	maxAdmissionBytes = maxBurstBytes * 3 / 4
 	// minBundleCost also bounds the number of bundles.
 	minBundleCost = 4 << 10
 )
@@ -37,11 +39,18 @@ func (c budgetClock) getEarnedBytes() uint64 {
 
 // chargeBundle returns the budget after bundle, and whether that is within the limits.
 func (b budget) chargeBundle(bundle *pb.RationaleBundle, clock budgetClock) (next budget, isAllowed bool) {
-	cost, earnedBytes := max(bundle.GetEncoding().GetPackedSize(), minBundleCost), max(clock.getEarnedBytes(), b.earnedBytes)
+	cost := max(bundle.GetEncoding().GetPackedSize(), minBundleCost)
 	if bundle.GetHeights().GetConverted() != nil && b.convertedBytes+cost <= clock.oldLogSize*bytesPerEntry {
 		b.convertedBytes += cost
 		return b, true
 	}
-	b.usedBytes, b.earnedBytes = b.usedBytes-min(b.usedBytes, earnedBytes-b.earnedBytes)+cost, earnedBytes
+	b = b.addEarnings(clock)
+	b.usedBytes += cost
 	return b, b.usedBytes <= maxBurstBytes
+}
+
+func (b budget) addEarnings(clock budgetClock) budget {
+	earnedBytes := max(clock.getEarnedBytes(), b.earnedBytes)
+	b.usedBytes, b.earnedBytes = b.usedBytes-min(b.usedBytes, earnedBytes-b.earnedBytes), earnedBytes
+	return b
 }

@@ -1,4 +1,4 @@
-// Package rationale makes the free text behind votes durable, off the path of a commit.
+// Package rationale makes the free text behind votes durable before those votes are sent.
 //
 // A validator encrypts each text with a key that only the proposal's evidence yields, so the redaction of that evidence
 // also ends access to the text. Its Disperser erasure-codes the queued texts as one bundle, each validator's Holder

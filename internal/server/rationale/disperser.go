@@ -15,16 +15,18 @@ import (
 )
 
 const (
-	// bundleInterval is the minimum time between two bundles of an author, unless the first left a backlog.
-	bundleInterval = time.Second
-	tickInterval   = 100 * time.Millisecond
+	// bundleInterval is the minimum time between two bundles of an author, unless the first left a backlog. An idle log's budget covers that rate.
+	bundleInterval = time.Second * minBundleCost / bytesPerSecond
+	// While no segment is sealed, the interval doubles with each slowdownBundleCount bundles beyond a full segment, at most maxSlowdownCount times.
+	slowdownBundleCount, maxSlowdownCount = 128, 3
+	// emptyOfferInterval is the time between two reports of a departed author that its queue is empty.
+	emptyOfferInterval = time.Second
+	tickInterval       = 100 * time.Millisecond
 	// The time between two polls of the holders doubles from minPollInterval to maxPollInterval.
 	minPollInterval, maxPollInterval = 500 * time.Millisecond, 2 * time.Second
 	// Slow rounds must cause no polls and further copies. So the first poll waits up to firstAcknowledgementTimeout for any acknowledgement
-	// in the ledger, and in all for slowRoundFactor times as long as that took.
+	// in the ledger, and in all for slowRoundFactor times as long as that took, but at most maxPollInterval after it.
 	firstAcknowledgementTimeout, slowRoundFactor = 4 * time.Second, 4
-	// spareBundleCount is the number of bundles that get a spare checker after a poll. A checker gets the whole bundle.
-	spareBundleCount = 32
 )
 
 // SendFunc delivers a message to a peer, which may be the sender itself, in a later turn of the loop.
@@ -41,6 +43,8 @@ type DisperserConfig struct {
 	RunAfterSync func(callback func())
 	// GetProgress is nil for a departed validator, which has no ledger.
 	GetProgress func(*pb.Encoding) Progress
+	// FlushTexts and HandleChange are nil then too. HandleChange follows each removal from the queue, and each refusal that sets IsRefused.
+	FlushTexts, HandleChange func()
 }
 
 // Disperser empties the store's queue of rationales, one bundle at a time. It needs no ledger and signs nothing,
@@ -54,12 +58,12 @@ type Disperser struct {
 	// current is nil unless a bundle is offered.
 	current    *dispersal
 	isEncoding bool
-	nextAt     time.Duration
+	// isScheduled is set while a timer of RequestBundle runs.
+	isScheduled bool
+	nextAt      time.Duration
 	// unresponsive holds the validators that the ledger does not hear, or else that have not replied since the previous bundle began. They are the last choice for checkers.
 	unresponsive validatorset.Set
 	bundleCount  int
-	// lastSpareBundle is the bundleCount up to which bundles get a spare checker.
-	lastSpareBundle int
 	// connected holds the validators that have sent a message since their latest disconnect.
 	// interrupted holds those that may have missed an offer, until they reply to a poll.
 	connected, interrupted validatorset.Set
@@ -72,6 +76,8 @@ type dispersal struct {
 	textCount int
 	// checkers and confirmers have replied RATIONALE_PROGRESS_CHECKED and RATIONALE_PROGRESS_DURABLE.
 	checkers, confirmers validatorset.Set
+	// refusers holds the validators whose latest reply was RATIONALE_PROGRESS_OVER_BUDGET.
+	refusers validatorset.Set
 	// polled holds the validators that have not answered the latest poll, of which spareCheckerCount may become checkers.
 	polled               validatorset.Set
 	spareCheckerCount    int
@@ -107,10 +113,35 @@ func (d *Disperser) runTick() {
 		for holder := range d.interrupted.All() {
 			d.sendOffer(holder, &pb.RationaleOffer{Bundle: d.current.bundle})
 		}
-	case d.current == nil && !d.isEncoding && now >= d.nextAt:
-		d.startBundle(now)
+	default:
+		d.startBundle()
 	}
 	d.config.Scheduler.RunAfter(tickInterval, d.runTick)
+}
+
+// RequestBundle starts a bundle as soon as the previous one is durable and its interval has passed, because votes wait for it.
+func (d *Disperser) RequestBundle() {
+	if d.current == nil && !d.isEncoding && !d.isScheduled {
+		d.isScheduled = true
+		d.config.Scheduler.RunAfter(max(d.nextAt-d.config.Scheduler.GetElapsed(), 0), func() {
+			d.isScheduled = false
+			d.startBundle()
+		})
+	}
+}
+
+// IsRefused reports whether an honest holder has found the current bundle beyond this validator's budget.
+func (d *Disperser) IsRefused() bool {
+	return d.current != nil && d.current.refusers.Count() > d.config.Log.ByzantineCount
+}
+
+// getInterval defers the ledger's limit of unsealed bundles in an outage of the object stores.
+func (d *Disperser) getInterval() time.Duration {
+	if d.config.GetProgress == nil {
+		return bundleInterval
+	}
+	excessCount := max(d.config.GetProgress(nil).UnsealedCount-ledger.MaxSegmentRationaleBundles, 0)
+	return bundleInterval << min(excessCount/slowdownBundleCount, maxSlowdownCount)
 }
 
 // SetConnected takes each message and each disconnect of a member.
@@ -137,16 +168,24 @@ func (d *Disperser) awaitsAcknowledgement(now time.Duration) bool {
 		return false
 	}
 	if progress := d.config.GetProgress(current.bundle.GetEncoding()); progress.IsDurable || !progress.StoredBy.IsEmpty() {
-		current.isAcknowledged, current.pollAt = true, max(current.pollAt, current.sentAt+slowRoundFactor*(now-current.sentAt))
+		current.isAcknowledged, current.pollAt = true, max(current.pollAt, min(current.sentAt+slowRoundFactor*(now-current.sentAt), now+maxPollInterval))
 	}
 	return !current.isAcknowledged
 }
 
-func (d *Disperser) startBundle(now time.Duration) {
+// startBundle does nothing unless a bundle is due.
+func (d *Disperser) startBundle() {
+	now := d.config.Scheduler.GetElapsed()
+	if d.current != nil || d.isEncoding || now < d.nextAt {
+		return
+	}
+	if d.config.FlushTexts != nil {
+		d.config.FlushTexts()
+	}
 	rationales, hasMore := d.config.Store.PeekRationales(ledger.MaxRationaleBundleBytes - headerBytes)
 	if len(rationales) == 0 {
 		if holders := d.listHolders(); !holders.Contains(d.config.Self) { // The handover waits for this offer.
-			d.nextAt = now + bundleInterval
+			d.nextAt = now + emptyOfferInterval
 			for holder := range holders.All() {
 				d.sendOffer(holder, &pb.RationaleOffer{})
 			}
@@ -154,7 +193,7 @@ func (d *Disperser) startBundle(now time.Duration) {
 		return
 	}
 	if d.isEncoding = true; !hasMore {
-		d.nextAt = now + bundleInterval
+		d.nextAt = now + d.getInterval()
 	}
 	next := &dispersal{bundle: &pb.RationaleBundle{CreatedAtMs: d.config.Scheduler.GetWallClockMs()}, textCount: len(rationales), pollInterval: minPollInterval}
 	d.config.RunAfterSync(func() {
@@ -177,12 +216,9 @@ func (d *Disperser) startBundle(now time.Duration) {
 	})
 }
 
-// chooseCheckers returns the f+1 checkers that the ledger needs, and one more after a recent poll. They rotate, and include this validator if it is a member.
+// chooseCheckers returns 2f+1 checkers, so that liars cannot delay the f+1 checks that the ledger needs. They rotate, and include this validator if it is a member.
 func (d *Disperser) chooseCheckers() (checkers validatorset.Set) {
-	validatorCount, checkerCount := d.config.Log.Committee.GetSize(), d.config.Log.ByzantineCount+1
-	if d.bundleCount < d.lastSpareBundle {
-		checkerCount++
-	}
+	validatorCount, checkerCount := d.config.Log.Committee.GetSize(), 2*d.config.Log.ByzantineCount+1
 	if d.bundleCount++; d.config.Self < validatorCount {
 		checkers.Add(d.config.Self)
 	}
@@ -206,7 +242,6 @@ func (d *Disperser) sendData(holder int, isChecker bool) {
 // With a ledger, the first poll asks only for what that lacks, and for one spare check.
 func (d *Disperser) pollHolders(now time.Duration) {
 	current := d.current
-	d.lastSpareBundle = d.bundleCount + spareBundleCount
 	isFirst := current.pollInterval == minPollInterval
 	current.pollInterval = min(2*current.pollInterval, maxPollInterval)
 	current.pollAt, current.polled = now+current.pollInterval, d.listHolders().Subtract(current.confirmers)
@@ -250,11 +285,18 @@ func (d *Disperser) HandleReply(holder int, reply *pb.RationaleReply) {
 	}
 	wasPolled := current.polled.Contains(holder)
 	current.polled.Remove(holder)
+	current.refusers.Remove(holder)
 	switch progress := reply.GetProgress(); {
 	case progress == pb.RationaleProgress_RATIONALE_PROGRESS_DURABLE:
 		if current.confirmers.Add(holder); holder == d.config.Self || current.confirmers.Count() > committee.GetFaultTolerance() {
 			d.config.Store.DequeueRationales(current.textCount)
 			d.current = nil
+			d.RequestBundle()
+			d.reportChange()
+		}
+	case progress == pb.RationaleProgress_RATIONALE_PROGRESS_OVER_BUDGET:
+		if current.refusers.Add(holder); d.IsRefused() {
+			d.reportChange()
 		}
 	case progress == pb.RationaleProgress_RATIONALE_PROGRESS_CHECKED:
 		current.checkers.Add(holder)
@@ -264,5 +306,11 @@ func (d *Disperser) HandleReply(holder int, reply *pb.RationaleReply) {
 			current.spareCheckerCount--
 			d.sendData(holder, isChecker)
 		}
+	}
+}
+
+func (d *Disperser) reportChange() {
+	if d.config.HandleChange != nil {
+		d.config.HandleChange()
 	}
 }

@@ -105,6 +105,10 @@ func (h *Holder) sendReply(peer int, bundle *pb.RationaleBundle, progress pb.Rat
 	h.config.Send(peer, &pb.RationaleMessage{Body: &pb.RationaleMessage_Reply{Reply: &pb.RationaleReply{ShardRoot: getShardRoot(bundle), Progress: progress}}})
 }
 
+func (h *Holder) getBudgetClock() budgetClock {
+	return budgetClock{elapsed: h.config.GetElapsed(), logSize: h.config.Finalized.GetCheckpoint().GetLogSize(), oldLogSize: h.config.Speculative.GetOldHistory().LogSize}
+}
+
 // HandleOffer stores the data of an offer, or answers a poll. It asks for no data that it would refuse.
 func (h *Holder) HandleOffer(peer int, offer *pb.RationaleOffer) {
 	sender, offered := &h.authors[peer], offer.GetBundle()
@@ -116,9 +120,7 @@ func (h *Holder) HandleOffer(peer int, offer *pb.RationaleOffer) {
 	last := h.config.Speculative.GetLastRationaleBundle(sender.name)
 	isPoll, isHeld := offer.GetShard() == nil && len(offer.GetPacked()) == 0, sender.held != nil && hasSameRoot(sender.held.bundle, offered)
 	_, hasCapacity := h.config.Speculative.GetNextRationaleNumber(sender.name)
-	charged, isWithinBudget := sender.budget.chargeBundle(offered, budgetClock{
-		elapsed: h.config.GetElapsed(), logSize: h.config.Finalized.GetCheckpoint().GetLogSize(), oldLogSize: h.config.Speculative.GetOldHistory().LogSize,
-	})
+	charged, isWithinBudget := sender.budget.chargeBundle(offered, h.getBudgetClock())
 	switch {
 	case isPoll && hasSameRoot(last, offered):
 		if last.GetHeight() <= h.config.Finalized.GetHeight() {
@@ -128,7 +130,9 @@ func (h *Holder) HandleOffer(peer int, offer *pb.RationaleOffer) {
 		h.sendReply(peer, offered, pb.RationaleProgress_RATIONALE_PROGRESS_CHECKED)
 	case isHeld && len(offer.GetPacked()) == 0:
 		h.sendReply(peer, offered, pb.RationaleProgress_RATIONALE_PROGRESS_STORED)
-	case !hasCapacity || !isWithinBudget || !h.config.IsParticipating() || h.config.Finalized.IsCutOff():
+	case !isWithinBudget:
+		h.sendReply(peer, offered, pb.RationaleProgress_RATIONALE_PROGRESS_OVER_BUDGET)
+	case !hasCapacity || !h.config.IsParticipating() || h.config.Finalized.IsCutOff():
 	case isPoll:
 		h.sendReply(peer, offered, pb.RationaleProgress_RATIONALE_PROGRESS_MISSING)
 	default:

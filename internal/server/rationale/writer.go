@@ -50,33 +50,46 @@ type Writer struct {
 	texts     []*Encrypted
 	firstVote *pb.Vote
 	height    uint64
-	digest    *signing.Digest
+	record    *Record
+}
+
+// Record is the entry of the store's queue that has a text. Its fields are final after the Writer's next Flush.
+type Record struct {
+	// SharedDigest is zero unless the text shares its digest.
+	SharedDigest signing.Digest
+	sequence     uint64
+	isQueued     bool
+}
+
+// IsDurable reports whether a finalized block has made the bundle with the record durable.
+func (w *Writer) IsDurable(record *Record) bool {
+	return record.isQueued && w.store.IsRationaleDequeued(record.sequence)
 }
 
 // NewWriter returns a Writer whose Flush must precede each sync of store.
 func NewWriter(store *storage.Store) *Writer { return &Writer{store: store} }
 
-// AddText stores the text of vote, whose proposal is pending at height. A ballot may have the vote only after the next sync.
-// By then either vote.RationaleDigest is set, or *sharedDigest is not zero. sharedDigest may be nil.
-func (w *Writer) AddText(text *Encrypted, vote *pb.Vote, height uint64) (sharedDigest *signing.Digest) {
+// AddText stores the text of vote, whose proposal is pending at height. A ballot may have the vote only once IsDurable.
+// By then either vote.RationaleDigest or Record.SharedDigest is set.
+func (w *Writer) AddText(text *Encrypted, vote *pb.Vote, height uint64) *Record {
 	if !text.isShared {
-		w.storeSingle(text.Text, storage.QueuedRationale{Digest: text.id, Height: height, Ciphertext: text.ciphertext}, vote)
-		return nil
+		sequence := w.storeSingle(text.Text, storage.QueuedRationale{Digest: text.id, Height: height, Ciphertext: text.ciphertext}, vote)
+		return &Record{sequence: sequence, isQueued: true}
 	}
 	if height != w.height || len(w.texts) == maxSharedTextCount {
 		w.Flush()
 	}
 	if len(w.texts) == 0 {
-		w.firstVote, w.height, w.digest = vote, height, new(signing.Digest)
+		w.firstVote, w.height, w.record = vote, height, &Record{}
 	}
 	w.texts = append(w.texts, text)
-	return w.digest
+	return w.record
 }
 
-func (w *Writer) storeSingle(text string, queued storage.QueuedRationale, vote *pb.Vote) {
+func (w *Writer) storeSingle(text string, queued storage.QueuedRationale, vote *pb.Vote) (sequence uint64) {
 	w.store.AppendRationale(queued.Digest, []byte(text))
-	w.store.QueueRationale(queued)
 	vote.RationaleDigest = queued.Digest[:]
+	return w.store.QueueRationale(queued)
 }
 
 // Flush ends the open group.
@@ -86,17 +99,17 @@ func (w *Writer) Flush() {
 		return
 	case 1:
 		only := w.texts[0]
-		w.storeSingle(only.Text, only.key.EncryptText([]byte(only.Text), w.height), w.firstVote)
+		w.record.sequence = w.storeSingle(only.Text, only.key.EncryptText([]byte(only.Text), w.height), w.firstVote)
 	default:
 		list, sections := make([]byte, ciphertextHeaderBytes, ciphertextHeaderBytes+len(w.texts)*sha256.Size), make([][]byte, 1, 1+len(w.texts))
 		for _, text := range w.texts {
 			list, sections = append(list, text.id[:]...), append(sections, text.ciphertext)
 		}
-		*w.digest = verify.HashRationaleLeaves(list[ciphertextHeaderBytes:])
-		binary.BigEndian.PutUint32(list[copy(list, w.digest[:tagBytes]):], uint32(len(list)-ciphertextHeaderBytes))
+		w.record.SharedDigest = verify.HashRationaleLeaves(list[ciphertextHeaderBytes:])
+		binary.BigEndian.PutUint32(list[copy(list, w.record.SharedDigest[:tagBytes]):], uint32(len(list)-ciphertextHeaderBytes))
 		sections[0] = list
-		w.store.QueueRationale(storage.QueuedRationale{Digest: *w.digest, Height: w.height, Ciphertext: bytes.Join(sections, nil)})
+		w.record.sequence = w.store.QueueRationale(storage.QueuedRationale{Digest: w.record.SharedDigest, Height: w.height, Ciphertext: bytes.Join(sections, nil)})
 	}
 	clear(w.texts)
-	w.texts = w.texts[:0]
+	w.texts, w.record.isQueued = w.texts[:0], true
 }

@@ -15,7 +15,7 @@ type rationaleParts struct {
 	finder    *rationale.Finder
 }
 
-func (p rationaleParts) setConnected(peer int, isConnected bool) {
+func (p *rationaleParts) setConnected(peer int, isConnected bool) {
 	if p.disperser != nil {
 		p.disperser.SetConnected(peer, isConnected)
 	}
@@ -25,10 +25,27 @@ func sendRationaleMessage(network runloop.Network, peer int, message *pb.Rationa
 	network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Rationale{Rationale: message}})
 }
 
-func newDisperser(config Config, runAfterSync func(func()), send rationale.SendFunc, getProgress func(*pb.Encoding) rationale.Progress) *rationale.Disperser {
-	return rationale.StartDisperser(rationale.DisperserConfig{
-		Log: config.Log, Self: config.Self, Store: config.Store, Scheduler: config.Scheduler, Send: send, RunAfterSync: runAfterSync, GetProgress: getProgress,
-	})
+// newDisperserConfig lacks the fields that only a member has.
+func newDisperserConfig(config Config, runAfterSync func(func()), send rationale.SendFunc) rationale.DisperserConfig {
+	return rationale.DisperserConfig{Log: config.Log, Self: config.Self, Store: config.Store, Scheduler: config.Scheduler, Send: send, RunAfterSync: runAfterSync}
+}
+
+// AcceptsTexts implements voting.Dispersal.
+func (p *rationaleParts) AcceptsTexts() bool { return !p.IsBlocked() && p.holder.HasOwnBudget() }
+
+// IsBlocked implements voting.Dispersal.
+func (p *rationaleParts) IsBlocked() bool {
+	return p.disperser == nil || p.disperser.IsRefused() || !p.holder.HasOwnCapacity()
+}
+
+// RequestBundle implements voting.Dispersal.
+func (p *rationaleParts) RequestBundle() { p.disperser.RequestBundle() }
+
+func (r *Replica) handleDispersalChange() {
+	if r.rationales.disperser.IsRefused() {
+		r.rationales.holder.ExhaustOwnBudget()
+	}
+	r.voter.ReleaseVotes()
 }
 
 // connectRationales needs the outbox, the evidence service and the archive.
@@ -48,7 +65,9 @@ func (r *Replica) connectRationales() {
 		r.retriever.retrieveRationales(durable, done)
 	}, r.RetrieveBundle)
 	if !r.config.IsReadOnly {
-		r.rationales.disperser = newDisperser(r.config, r.syncer.RunAfterSharedSync, send, r.rationales.holder.GetOwnProgress)
+		config := newDisperserConfig(r.config, r.syncer.RunAfterSync, send)
+		config.GetProgress, config.FlushTexts, config.HandleChange = r.rationales.holder.GetOwnProgress, r.voter.FlushTexts, r.handleDispersalChange
+		r.rationales.disperser = rationale.StartDisperser(config)
 	}
 }
 

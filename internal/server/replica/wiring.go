@@ -75,7 +75,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 			r.archiver.confirmShardKept(attemptID, root, done)
 		},
 		Judge: r.config.Judge, CancelJudge: r.config.CancelJudge, ObserveJudgment: r.prober.observeJudgment, GetJudgeConcurrency: r.getJudgeConcurrency,
-		HasDependentJudgeCalls: r.config.HasDependentJudgeCalls,
+		HasDependentJudgeCalls: r.config.HasDependentJudgeCalls, Dispersal: &r.rationales,
 	})
 	r.panels = voting.NewPanelChooser(r.environment, r.speculative, r.evidence, r.config.DroppedPanels)
 

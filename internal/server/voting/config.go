@@ -31,6 +31,7 @@ type Config struct {
 	Finalized   *execution.FinalizedLedger
 	Syncer      *environment.Syncer
 	Outbox      Outbox
+	Dispersal   Dispersal
 	// MemoryBytes is the memory budget, or 0 if none applies.
 	MemoryBytes int64
 	// GetFreeMemoryBytes, if not nil, returns what remains of the memory budget.

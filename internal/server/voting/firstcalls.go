@@ -54,7 +54,7 @@ func (v *Voter) inheritJudgment(t *task) bool {
 	switch first := call.task; {
 	case !t.isCounted() || first.admitted != nil && !first.isRemoved && !v.needsJudgment(t):
 	case first.isBundleRead:
-		v.repeatVote(t, first.vote, first.sharedText)
+		v.repeatVote(t, first.vote, first.rationaleText)
 	case first.heldResult != nil: // The call becomes that of this task.
 		result := *first.heldResult
 		first.heldResult, first.isJudgeStarted = nil, false

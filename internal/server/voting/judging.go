@@ -10,7 +10,6 @@ import (
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // judgment is the part of a task that concerns verdicts.
@@ -62,9 +61,9 @@ type judgment struct {
 	// judging is the argument of the judge call in progress.
 	judging *justification.Case
 	vote    *pb.Vote
-	// sharedRationale is the result of rationale.Writer.AddText. The store has no plain copy of such a text, so a repeated vote takes sharedText.
-	sharedRationale *signing.Digest
-	sharedText      string
+	// rationale is nil unless vote has one. The store has no plain copy of a text with a shared digest, so a repeated vote takes rationaleText.
+	rationale     *rationale.Record
+	rationaleText string
 
 	confirmationRequestCount int
 	isConfirming             bool
@@ -72,7 +71,7 @@ type judgment struct {
 	confirmations []ballot.Confirmation
 	// failedCitations did not pass, and are not checked again.
 	failedCitations map[citationKey]bool
-	// voteSyncNumber is the sync that makes the rationale and the dissent record of vote durable; 0 without either.
+	// voteSyncNumber is the sync that makes the dissent record of vote durable; 0 without one.
 	voteSyncNumber uint64
 }
 
@@ -133,26 +132,10 @@ func (v *Voter) withdrawQueuedCall(t *task) {
 	}
 }
 
-// storeRationale queues text, which may be nil, for dispersal, and returns the vote that gets its digest at the next sync.
-// It omits the rationale while that queue is full, because a signed one must never be dropped.
-func (v *Voter) storeRationale(t *task, result judge.Judgment, text *rationale.Encrypted) *pb.Vote {
-	vote := &pb.Vote{
-		Verdict: result.Vote.GetVerdict(), Citations: result.Vote.GetCitations(),
-		AbstentionReason: result.Vote.GetAbstentionReason(), MissingObligation: result.Vote.GetMissingObligation(),
-	}
-	if t.sharedRationale, t.sharedText = nil, ""; text != nil && v.config.Store.GetRationaleQueueUsage() < 1 {
-		position, _ := v.findPosition(t)
-		if t.sharedRationale = v.rationales.AddText(text, vote, max(v.config.Finalized.GetHeight(), position.Height)); t.sharedRationale != nil {
-			t.sharedText = text.Text
-		}
-		t.voteSyncNumber = v.config.Syncer.GetNextSyncNumber()
-	}
-	return vote
-}
-
 func (v *Voter) setVote(t *task, vote *pb.Vote) {
-	t.vote = vote
-	v.markUnsent(t)
+	if t.vote = vote; !v.awaitsDispersal(t) {
+		v.markUnsent(t)
+	}
 }
 
 // checkJudgeTimeout abstains if the evidence or the judge is late. A later verdict replaces the abstention.

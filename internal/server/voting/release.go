@@ -66,9 +66,9 @@ func (v *Voter) acceptResult(t *task, result callResult) {
 }
 
 // repeatVote gives the task a vote that this validator has released for its proposal. It is checked again, because the attempts' expiries may differ.
-func (v *Voter) repeatVote(t *task, vote *pb.Vote, sharedText string) {
+func (v *Voter) repeatVote(t *task, vote *pb.Vote, rationaleText string) {
 	t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()
-	v.acceptResult(t, callResult{judgment: judge.Judgment{Vote: vote, Rationale: sharedText}, isRepeated: true, isCaseError: judge.IsFailureReason(vote.GetAbstentionReason())})
+	v.acceptResult(t, callResult{judgment: judge.Judgment{Vote: vote, Rationale: rationaleText}, isRepeated: true, isCaseError: judge.IsFailureReason(vote.GetAbstentionReason())})
 }
 
 func (v *Voter) holdResult(t *task, result callResult) {
@@ -88,7 +88,7 @@ func (v *Voter) releaseResult(t *task) {
 		v.handleJudgeFailure(t, result)
 		return
 	}
-	vote := v.storeRationale(t, result.judgment, result.rationale)
+	vote := v.storeRationale(t, result.judgment.Vote, result.rationale)
 	v.storeDissent(t, vote)
 	v.config.RecordStepSince(t.verdictStep, t.admittedAt)
 	t.isBundleRead = true

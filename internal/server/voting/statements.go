@@ -1,6 +1,8 @@
 package voting
 
 import (
+	"cmp"
+
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -62,8 +64,10 @@ func (v *Voter) TakeStatements(sequence uint64, maxBytes int) []ballot.Statement
 			Position: position, AttemptID: t.id, GroupKey: v.getGroupKey(t), Confirmations: t.confirmations,
 			Stored: isShardDurable && !t.sent.Stored, Checked: t.isChecked && !t.sent.Checked && v.admitItems(t),
 		}
-		if t.vote != t.sent.Vote {
-			statement.Vote, statement.SharedRationale = t.vote, t.sharedRationale
+		if t.vote != t.sent.Vote && !v.awaitsDispersal(t) {
+			if statement.Vote = t.vote; t.rationale != nil {
+				statement.SharedRationale = &t.rationale.SharedDigest
+			}
 		}
 		size := statement.GetMaxSize()
 		if size > maxBytes || !v.config.Syncer.IsSynced(t.voteSyncNumber) {
@@ -73,7 +77,7 @@ func (v *Voter) TakeStatements(sequence uint64, maxBytes int) []ballot.Statement
 		if statement.Stored || statement.Checked || statement.Vote != nil || len(statement.Confirmations) > 0 {
 			maxBytes -= size
 			statements = append(statements, statement)
-			t.sent = ballot.Statement{Stored: isShardDurable, Checked: t.isChecked, Vote: t.vote}
+			t.sent = ballot.Statement{Stored: isShardDurable, Checked: t.isChecked, Vote: cmp.Or(statement.Vote, t.sent.Vote)}
 			t.sentSequence, t.confirmations = sequence, nil
 		}
 		if t.isUnsent = t.shardSyncNumber != 0 && !isShardDurable; t.isUnsent {

@@ -34,6 +34,8 @@ type Voter struct {
 	orderedTasks []*task
 	// parked is in ascending order of until.
 	parked []parkedTask
+	// undispersed lists the tasks whose votes await the durability of their rationales.
+	undispersed []*task
 	// unsent lists the tasks that may have something new to state.
 	unsent         []*task
 	judgeCallCount uint64
@@ -56,7 +58,7 @@ type Voter struct {
 //
 //  1. Until isRemoved is set, the task is in Voter.tasks, and either in Voter.orderedTasks or parked.
 //  2. It makes statements only while findPosition finds a position.
-//  3. It acknowledges its shard only after the sync shardSyncNumber, and sends its vote only after the sync voteSyncNumber.
+//  3. It acknowledges its shard only after the sync shardSyncNumber, and sends its vote only after the sync voteSyncNumber and the dispersal of its rationale.
 //  4. sent is not proof of delivery. RequeueLost repeats what the ledger lacks once the ballot sentSequence is settled.
 //
 // States:
@@ -377,6 +379,7 @@ func (v *Voter) Reconcile() {
 	v.fallbacks.runFallbacks()
 	v.earlyCalls.pruneCharges(now - time.Duration(v.config.Log.Parameters.GetMaxProposalLifetimeMs())*time.Millisecond)
 	v.pruneDetachedCalls()
+	v.ReleaseVotes()
 	v.RequeueLost()
 	v.parkIdleTasks(now)
 }

@@ -90,7 +90,8 @@ func (s *Store) copyQueuedRationalesForward(endSegment uint32) {
 }
 
 // QueueRationale buffers a rationale. Once it is synced, it stays queued across restarts until DequeueRationales.
-func (s *Store) QueueRationale(rationale QueuedRationale) {
+// It returns the argument of IsRationaleDequeued.
+func (s *Store) QueueRationale(rationale QueuedRationale) (sequence uint64) {
 	payload := append(make([]byte, queuedCiphertextOffset, queuedCiphertextOffset+len(rationale.Ciphertext)), rationale.Ciphertext...)
 	copy(payload[queuedDigestOffset:], rationale.Digest[:])
 	if binary.BigEndian.PutUint64(payload[queuedHeightOffset:], rationale.Height); rationale.IsConverted {
@@ -98,8 +99,17 @@ func (s *Store) QueueRationale(rationale QueuedRationale) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	binary.BigEndian.PutUint64(payload, uint64(s.log.getEnd()))
+	sequence = uint64(s.log.getEnd())
+	binary.BigEndian.PutUint64(payload, sequence)
 	s.appendQueueRecord(kindQueuedRationale, payload)
+	return sequence
+}
+
+// IsRationaleDequeued reports whether the record with sequence has left the queue. It does not block.
+func (s *Store) IsRationaleDequeued(sequence uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.rationaleQueue.records) == 0 || s.rationaleQueue.records[0].getSequence() > sequence
 }
 
 // PeekRationales returns the oldest queued rationales, with at most maxBytes of ciphertext. It does not block.

@@ -30,6 +30,8 @@ const (
 	RationaleProgress_RATIONALE_PROGRESS_CHECKED     RationaleProgress = 3
 	// A finalized block has made the bundle durable.
 	RationaleProgress_RATIONALE_PROGRESS_DURABLE RationaleProgress = 4
+	// The bundle exceeds what the holder accepts from its author for now.
+	RationaleProgress_RATIONALE_PROGRESS_OVER_BUDGET RationaleProgress = 5
 )
 
 // Enum value maps for RationaleProgress.
@@ -40,6 +42,7 @@ var (
 		2: "RATIONALE_PROGRESS_STORED",
 		3: "RATIONALE_PROGRESS_CHECKED",
 		4: "RATIONALE_PROGRESS_DURABLE",
+		5: "RATIONALE_PROGRESS_OVER_BUDGET",
 	}
 	RationaleProgress_value = map[string]int32{
 		"RATIONALE_PROGRESS_UNSPECIFIED": 0,
@@ -47,6 +50,7 @@ var (
 		"RATIONALE_PROGRESS_STORED":      2,
 		"RATIONALE_PROGRESS_CHECKED":     3,
 		"RATIONALE_PROGRESS_DURABLE":     4,
+		"RATIONALE_PROGRESS_OVER_BUDGET": 5,
 	}
 )
 
@@ -754,13 +758,14 @@ const file_declog_v1_rationale_proto_rawDesc = "" +
 	"\x0eRationaleReply\x12\x1d\n" +
 	"\n" +
 	"shard_root\x18\x01 \x01(\fR\tshardRoot\x128\n" +
-	"\bprogress\x18\x02 \x01(\x0e2\x1c.declog.v1.RationaleProgressR\bprogress*\xb6\x01\n" +
+	"\bprogress\x18\x02 \x01(\x0e2\x1c.declog.v1.RationaleProgressR\bprogress*\xda\x01\n" +
 	"\x11RationaleProgress\x12\"\n" +
 	"\x1eRATIONALE_PROGRESS_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aRATIONALE_PROGRESS_MISSING\x10\x01\x12\x1d\n" +
 	"\x19RATIONALE_PROGRESS_STORED\x10\x02\x12\x1e\n" +
 	"\x1aRATIONALE_PROGRESS_CHECKED\x10\x03\x12\x1e\n" +
-	"\x1aRATIONALE_PROGRESS_DURABLE\x10\x04B\x9e\x01\n" +
+	"\x1aRATIONALE_PROGRESS_DURABLE\x10\x04\x12\"\n" +
+	"\x1eRATIONALE_PROGRESS_OVER_BUDGET\x10\x05B\x9e\x01\n" +
 	"\rcom.declog.v1B\x0eRationaleProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
