@@ -1,5 +1,7 @@
 # Verdicts leave one round before finality
 
+Release 0.5 [removed this](../bugs/l26-uncounted-draw.md), because lost disks could revoke such a block.
+
 ## Problem
 
 [Releasing verdicts at finalization](verdict-release.md) made a decision with instant judges take five blocks instead of three. The step trace showed that 99% of the verdicts were ready and waiting under a light load.
@@ -15,7 +17,7 @@ The invariant needs less than finality. It needs the ledger to count the attempt
 | Threshold encryption of verdicts (reasoned) | 1 or 2 | Keys for each epoch. For two rounds, ballots in blocks become ciphertext, which changes the archive, full certificates and both verifiers |
 | **48 votes, and a term change that must repeat the payload** | 1 everywhere | Chosen. Five more signatures per proposal, and no new message in a working term |
 
-[protocol.md](../../docs/internals/protocol.md#irrevocable-blocks) has the rules and the argument. They are the fast path of Fast Byzantine Paxos, used only for the count of draws.
+`docs/internals/protocol.md` of release 0.4 has the rules and the argument. They are the fast path of Fast Byzantine Paxos, used only for the count of draws.
 For finality that path needs 63 of 64 votes, which is why earlier entries rejected it. With `f` in place of `t` it needs 48, and the leader already waits for 59.
 
 **The second round is not won back.** A verdict that leaves with the vote on its own block precedes any knowledge of other votes, so only encryption could protect it.
