@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -69,18 +69,20 @@ func TestVotesBeyondTheBudgetOmitTheirRationales(t *testing.T) {
 		s.nodes[3].kill() // Each commit needs the vote of validator 0.
 		for range 2 {
 			s.checkCommitResumes()
-			voteCount, textCount := 0, 0
-			s.network.dropsMessage = func(message *pb.PeerMessage) bool {
-				if int(ballot.PeekValidator(message.GetBallot())) == 0 {
-					voteCount, textCount = voteCount+len(listVotes(message.GetBallot())), textCount+len(listRationaleDigests(message.GetBallot()))
-				}
-				return false
-			}
+			s.checker.checkReplicas()
+			firstIndex := len(s.checker.entries)
 			s.submitAtRate(proposalCount/10, 10*time.Second, requestOptions{})
-			if delay := s.checkCommitResumes(); delay > time.Second || textCount == 0 || textCount >= voteCount {
-				s.failf("a commit took %v after %d votes with %d rationales, expected at most 1s, and votes both with and without one", delay, voteCount, textCount)
+			if delay := s.checkCommitResumes(); delay > time.Second {
+				s.failf("a commit took %v, expected at most 1s", delay)
 			}
 			s.runUntilAnswered()
+			decisions, textCount := s.checker.entries[firstIndex:], 0
+			requireNoError(s.checker.visitFullCertificates(decisions, 0, func(certificate *pb.Certificate) {
+				textCount += len(require.Value(verify.ListRationales(certificate)))
+			}))
+			if textCount == 0 || textCount >= len(decisions) {
+				s.failf("%d of %d decisions have a rationale, expected some but not all", textCount, len(decisions))
+			}
 			s.nodes[0].kill()
 			s.nodes[0].start()
 		}
