@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"errors"
+
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 type rationaleParts struct {
@@ -105,6 +108,17 @@ func (r *Replica) queueOldRationales(entry *pb.Entry, texts [][]byte, done func(
 			}
 			done(nil)
 		})
+	})
+}
+
+// hasDurableRationale implements archive.Config.HasDurableRationale.
+func (r *Replica) hasDurableRationale(entry *pb.Entry, voter int, digest signing.Digest, done func(bool, error)) {
+	r.FindRationale(rationale.Query{Entry: entry, Voter: voter, Digest: digest, NeedsSalt: true}, func(_ rationale.Text, err error) {
+		if errors.Is(err, rationale.ErrNotDurable) {
+			done(false, nil)
+		} else {
+			done(err == nil, err)
+		}
 	})
 }
 

@@ -81,6 +81,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 
 	archiveConfig := newArchiveConfig(r.config)
 	archiveConfig.RepairShard, archiveConfig.RepairRationaleShard, archiveConfig.QueueOldRationales = r.repairShard, r.evidence.RepairRationaleShard, r.queueOldRationales
+	archiveConfig.HasDurableRationale = r.hasDurableRationale
 	r.archive = archive.NewService(archiveConfig, progress)
 	r.connectRationales()
 	r.archiver = newArchiver(archiverConfig{

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,13 +10,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const departedPeer = 4
@@ -45,7 +46,9 @@ func (c *conversion) replaceVoter(progress *pb.ArchiveProgress) *Service {
 }
 
 func (c *conversion) connectDeparted(departed *Service) {
-	c.services[0].env.Network = departedNetwork{virtualNetwork{c.virtualCluster, 0}, departed}
+	for index, service := range c.services {
+		service.env.Network = departedNetwork{virtualNetwork{c.virtualCluster, index}, departed}
+	}
 }
 
 func (c *conversion) checkDeparture(isFinished bool) {
@@ -102,13 +105,14 @@ func TestOnlyTheSuccessorReadsTheRationalesOfADepartedValidator(t *testing.T) {
 	t.Parallel()
 	c := newConversion(t)
 	departed, digest := c.replaceVoter(nil), sha256.Sum256(makeRationale(3))
+	c.connectDeparted(departed)
 	for _, test := range []struct {
 		server   *Service
 		peer     int
 		isServed bool
 	}{{departed, 0, true}, {departed, 1, false}, {c.services[1], 0, false}} {
 		var text []byte
-		test.server.server.ServeRead(test.peer, &pb.SegmentReadRequest{OldRationaleDigest: digest[:]}, func(response *pb.SegmentReadResponse) { text = response.GetData() })
+		test.server.server.ServeRead(test.peer, &pb.SegmentReadRequest{OldRationaleDigest: digest[:], OldRationaleEntryIndex: 3}, func(response *pb.SegmentReadResponse) { text = response.GetData() })
 		if c.runFor(time.Second); (text != nil) != test.isServed {
 			t.Errorf("peer %d serves peer %d the text %q, expected one: %t", test.server.env.Self, test.peer, text, test.isServed)
 		}
@@ -140,11 +144,36 @@ func TestConversionIsRepeatedWhenTheObjectStoreReturns(t *testing.T) {
 
 func TestConversionIsNotReportedUntilTheObjectStoreOfTheEarlierReleaseIsMounted(t *testing.T) {
 	t.Parallel()
+	for _, history := range []string{"release 0.3", "release 0.4", "part in the spool"} {
+		t.Run(history, func(t *testing.T) {
+			t.Parallel()
+			c := newConversion(t)
+			if spool := c.eraseHotWindow().GetRationaleSpool(); history == "part in the spool" {
+				require.NoError(t, spool.Put(fmt.Sprintf("%012d-part", 0), c.parts[0]))
+			}
+			c.restartServices(func(s *Service) *pb.ArchiveProgress {
+				return &pb.ArchiveProgress{NextSegment: s.GetProgress().GetNextSegment(), ListsAdoptedSegments: history == "release 0.4"}
+			})
+			c.checkReportsAroundAMount()
+		})
+	}
+}
+
+func TestConversionNeedsNoObjectStoreIfRelease4HasMadeTheTextsDurable(t *testing.T) {
+	t.Parallel()
 	c := newConversion(t)
+	c.advanceFor(30 * time.Second)
 	c.eraseHotWindow()
 	c.restartServices(func(s *Service) *pb.ArchiveProgress {
-		return &pb.ArchiveProgress{NextSegment: s.GetProgress().GetNextSegment()}
+		return &pb.ArchiveProgress{NextSegment: s.GetProgress().GetNextSegment(), ListsAdoptedSegments: true}
 	})
+	if c.advanceFor(30 * time.Second); !c.services[0].HasConvertedRationales() {
+		t.Error("HasConvertedRationales is false")
+	}
+}
+
+func (c *conversion) checkReportsAroundAMount() {
+	t := c.t
 	env := c.services[0].env
 	for number, packed := range c.parts {
 		require.NoError(t, env.Bucket.Put(format.FormatRationaleKey(env.Log.ID, number, 0, ""), packed))
@@ -163,10 +192,15 @@ func TestConversionIsNotReportedUntilTheObjectStoreOfTheEarlierReleaseIsMounted(
 	}
 }
 
-// checkTextIsWithheld returns an error if the departed validator gives its successor the text on the entry at index.
-func (c *conversion) checkTextIsWithheld(departed *Service, index uint64) (violation error) {
+// checkTextIsWithheld returns an error if the departed validator gives its successor the text on the entry at index, which claims that entry or the next.
+func (c *conversion) checkTextIsWithheld(departed *Service, index uint64) error {
+	c.connectDeparted(departed)
+	return errors.Join(c.requestText(departed, index, index), c.requestText(departed, index, index+1))
+}
+
+func (c *conversion) requestText(departed *Service, index, claimedIndex uint64) (violation error) {
 	digest := sha256.Sum256(makeRationale(index))
-	departed.server.ServeRead(0, &pb.SegmentReadRequest{OldRationaleDigest: digest[:]}, func(response *pb.SegmentReadResponse) {
+	departed.server.ServeRead(0, &pb.SegmentReadRequest{OldRationaleDigest: digest[:], OldRationaleEntryIndex: claimedIndex}, func(response *pb.SegmentReadResponse) {
 		if len(response.GetData()) > 0 {
 			violation = fmt.Errorf("the text of entry %d is served", index)
 		}
@@ -200,7 +234,25 @@ func TestUnconvertedDepartedValidatorWithholdsTheArchivedRationaleOfARedactedEnt
 	c.redactEntries(c.entries[3])
 	env := c.services[0].env
 	require.NoError(t, env.Bucket.Put(format.FormatRationaleKey(env.Log.ID, 0, 0, ""), c.parts[0]))
-	knownbug.ExpectFailure(t, "V5-2", c.checkTextIsWithheld(c.replaceVoter(nil), 3), "is served")
+	departed := c.replaceVoter(nil)
+	require.NoError(t, c.checkTextIsWithheld(departed, 3))
+	if c.checkTextIsWithheld(departed, 4) == nil {
+		t.Error("the text of an entry that is not redacted is withheld")
+	}
+}
+
+func TestDepartedValidatorWithholdsTheRationaleOfAnEntryWhoseRedactionItHasMissed(t *testing.T) {
+	t.Parallel()
+	c := newConversion(t)
+	departed := c.replaceVoter(nil)
+	if c.checkTextIsWithheld(departed, 3) == nil {
+		t.Error("the text is withheld before the redaction")
+	}
+	c.redactEntries(c.entries[3])
+	if departed.env.IsRedacted(signing.Marshal(c.entries[3])) {
+		t.Fatal("the departed validator has the redaction")
+	}
+	require.NoError(t, c.checkTextIsWithheld(departed, 3))
 }
 
 // Release 0.4 has removed the validator after its conversion, and operators have deleted its disk.
@@ -209,10 +261,18 @@ func TestSuccessorNeedsNoDepartedValidatorThatHadConvertedItsRationales(t *testi
 	c := newConversion(t)
 	c.advanceFor(30 * time.Second)
 	c.replaceVoter(c.services[0].GetProgress())
+	c.checkDeparture(true)
+}
+
+func TestSuccessorNeedsTheDepartedValidatorForItsOnlyUnconvertedRationale(t *testing.T) {
+	t.Parallel()
+	c := newConversion(t)
 	c.advanceFor(30 * time.Second)
-	var violation error
-	if names := c.services[0].GetStatus().GetUnconvertedDepartures(); len(names) > 0 {
-		violation = fmt.Errorf("unconverted_departures is %q", names)
+	delete(c.queuedCounts, 3)
+	departed := c.replaceVoter(nil)
+	c.checkDeparture(false)
+	c.connectDeparted(departed)
+	if c.checkDeparture(true); c.queuedCounts[3] != 1 {
+		t.Errorf("the text of entry 3 was queued %d times, expected once", c.queuedCounts[3])
 	}
-	knownbug.ExpectFailure(t, "V5-203", violation, "unconverted_departures")
 }

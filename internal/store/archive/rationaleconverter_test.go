@@ -58,6 +58,9 @@ func newConversion(t *testing.T) *conversion {
 		c.queuedCounts[entry.GetIndex()]++
 		c.RunAfter(10*time.Millisecond, func() { done(nil) })
 	}
+	c.services[0].env.HasDurableRationale = func(entry *pb.Entry, _ int, _ signing.Digest, done func(bool, error)) {
+		c.RunAfter(10*time.Millisecond, func() { done(c.queuedCounts[entry.GetIndex()] > 0, nil) })
+	}
 	sealed.nodes[0].state.Load().OldHistory.LogSize = uint64(len(c.entries))
 	return c
 }

@@ -26,6 +26,8 @@ const (
 	maxQueuedPageReads = 2
 	// minAnchorCharge accounts for the bytes of an anchor that are read but not sent.
 	minAnchorCharge = 64 << 10
+	// confirmationCharge accounts for the entry and the blocks that are read for confirms_old_rationale.
+	confirmationCharge = 16 << 10
 	// A byte of a span costs 1/repairChargeDivisor, so that a rebuild can fill a link of 10 Gbit/s.
 	repairChargeDivisor = 5
 	// A byte that is read for a fingerprint, and not sent, costs 1/fingerprintChargeDivisor.
@@ -44,6 +46,7 @@ type server struct {
 	readHotUnit   func(request *pb.SegmentReadRequest, done func([]byte))
 	oldRationales *oldrationales.Store
 	oldTexts      *oldrationales.TextServer
+	oldVotes      *oldrationales.VoteConfirmer
 	// ownIndexes holds the indexes that this validator has had in any epoch, the latest first.
 	ownIndexes []int
 }
@@ -95,6 +98,12 @@ func (s *server) ServeRead(peer int, request *pb.SegmentReadRequest, respond fun
 		respond(response)
 	}
 	switch {
+	case request.GetConfirmsOldRationale():
+		quota.ChargeBytes(now, confirmationCharge)
+		s.oldVotes.ConfirmVote(peer, request, func(isConfirmed bool) {
+			response.IsConfirmed = isConfirmed
+			finish()
+		})
 	case request.GetRequestsRationalePage():
 		quota.queuedPageCount++
 		s.oldRationales.ServePage(peer, request, response, func(readBytes int) {
@@ -142,6 +151,8 @@ func (s *server) ServeRead(peer int, request *pb.SegmentReadRequest, respond fun
 
 func (s *server) mayServe(peer int, request *pb.SegmentReadRequest) bool {
 	switch {
+	case request.GetConfirmsOldRationale():
+		return request.GetLength() == 0 && peer >= s.env.Log.Committee.GetSize() && !s.env.IsDeparted()
 	case request.GetRequestsRationalePage():
 		return request.GetLength() == 0 && request.GetNumber() < s.env.GetCatalog().GetSealedCount()
 	case len(request.GetOldRationaleDigest()) > 0:

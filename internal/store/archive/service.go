@@ -78,7 +78,7 @@ func NewService(config environment.Config, progress *pb.ArchiveProgress) *Servic
 	s.server.serveFingerprint, s.server.hasLostRows = s.repairer.ServeFingerprint, s.repairer.HasLostRows
 	s.converter = oldrationales.NewConverter(s.server.oldRationales, s.repairer.Losses, progress)
 	s.departures = oldrationales.NewDepartures(s.server.oldRationales, s.repairer.Losses, progress)
-	s.server.oldTexts = oldrationales.NewTextServer(s.server.oldRationales, progress)
+	s.server.oldTexts, s.server.oldVotes = oldrationales.NewTextServer(s.server.oldRationales, progress), oldrationales.NewVoteConfirmer(s.server.oldRationales)
 	s.sealer = seal.NewSealer(s.repairer.Readers, s.writer, s.repairer.Losses, s.repairer.RequestRestore, progress.GetNextSegment())
 	s.lowWatermark = &lowWatermark{
 		env: env, readers: s.readers, areReadable: s.repairer.Availability.AreReadable, unmonitoredReaders: unmonitoredReaders,

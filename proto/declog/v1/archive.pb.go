@@ -1247,6 +1247,10 @@ type SegmentReadRequest struct {
 	FingerprintRanges []*IndexRange `protobuf:"bytes,22,rep,name=fingerprint_ranges,json=fingerprintRanges,proto3" json:"fingerprint_ranges,omitempty"`
 	// Asks a departed validator instead for a rationale from before protocol version 4 with this SHA-256, whose vote is in the segment.
 	OldRationaleDigest []byte `protobuf:"bytes,23,opt,name=old_rationale_digest,json=oldRationaleDigest,proto3" json:"old_rationale_digest,omitempty"`
+	// The entry of that vote.
+	OldRationaleEntryIndex uint64 `protobuf:"varint,24,opt,name=old_rationale_entry_index,json=oldRationaleEntryIndex,proto3" json:"old_rationale_entry_index,omitempty"`
+	// With those two fields, a departed validator asks a member instead whether it may serve the text.
+	ConfirmsOldRationale bool `protobuf:"varint,25,opt,name=confirms_old_rationale,json=confirmsOldRationale,proto3" json:"confirms_old_rationale,omitempty"`
 	// Asks instead for an object of the receiver's search index.
 	IndexObject   *IndexObjectRequest `protobuf:"bytes,40,opt,name=index_object,json=indexObject,proto3" json:"index_object,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1388,6 +1392,20 @@ func (x *SegmentReadRequest) GetOldRationaleDigest() []byte {
 	return nil
 }
 
+func (x *SegmentReadRequest) GetOldRationaleEntryIndex() uint64 {
+	if x != nil {
+		return x.OldRationaleEntryIndex
+	}
+	return 0
+}
+
+func (x *SegmentReadRequest) GetConfirmsOldRationale() bool {
+	if x != nil {
+		return x.ConfirmsOldRationale
+	}
+	return false
+}
+
 func (x *SegmentReadRequest) GetIndexObject() *IndexObjectRequest {
 	if x != nil {
 		return x.IndexObject
@@ -1412,8 +1430,10 @@ type SegmentReadResponse struct {
 	HasLostRows bool `protobuf:"varint,17,opt,name=has_lost_rows,json=hasLostRows,proto3" json:"has_lost_rows,omitempty"`
 	// Part of the answer to old_rationale_digest: the entries whose rationales the peer converted before it departed.
 	ConvertedEntries *IndexRange `protobuf:"bytes,18,opt,name=converted_entries,json=convertedEntries,proto3" json:"converted_entries,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The answer to confirms_old_rationale if the entry is not redacted, and has such a vote in the requester's custody.
+	IsConfirmed   bool `protobuf:"varint,19,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentReadResponse) Reset() {
@@ -1500,6 +1520,13 @@ func (x *SegmentReadResponse) GetConvertedEntries() *IndexRange {
 		return x.ConvertedEntries
 	}
 	return nil
+}
+
+func (x *SegmentReadResponse) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
 }
 
 // Holdings is periodic gossip about the shards that the sender may lack or has not verified.
@@ -2286,7 +2313,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\fread_request\x18\x01 \x01(\v2\x1d.declog.v1.SegmentReadRequestH\x00R\vreadRequest\x12E\n" +
 	"\rread_response\x18\x02 \x01(\v2\x1e.declog.v1.SegmentReadResponseH\x00R\freadResponse\x121\n" +
 	"\bholdings\x18\x03 \x01(\v2\x13.declog.v1.HoldingsH\x00R\bholdingsB\x06\n" +
-	"\x04body\"\xa5\x05\n" +
+	"\x04body\"\x96\x06\n" +
 	"\x12SegmentReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -2305,8 +2332,10 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\tis_repair\x18\x14 \x01(\bR\bisRepair\x12)\n" +
 	"\x10fingerprint_seed\x18\x15 \x01(\fR\x0ffingerprintSeed\x12D\n" +
 	"\x12fingerprint_ranges\x18\x16 \x03(\v2\x15.declog.v1.IndexRangeR\x11fingerprintRanges\x120\n" +
-	"\x14old_rationale_digest\x18\x17 \x01(\fR\x12oldRationaleDigest\x12@\n" +
-	"\findex_object\x18( \x01(\v2\x1d.declog.v1.IndexObjectRequestR\vindexObjectJ\x04\b\t\x10\fJ\x04\b\r\x10\x12\"\xf2\x02\n" +
+	"\x14old_rationale_digest\x18\x17 \x01(\fR\x12oldRationaleDigest\x129\n" +
+	"\x19old_rationale_entry_index\x18\x18 \x01(\x04R\x16oldRationaleEntryIndex\x124\n" +
+	"\x16confirms_old_rationale\x18\x19 \x01(\bR\x14confirmsOldRationale\x12@\n" +
+	"\findex_object\x18( \x01(\v2\x1d.declog.v1.IndexObjectRequestR\vindexObjectJ\x04\b\t\x10\fJ\x04\b\r\x10\x12\"\x95\x03\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -2317,7 +2346,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x0eis_part_absent\x18\x05 \x01(\bR\fisPartAbsent\x12?\n" +
 	"\x0erationale_page\x18\b \x01(\v2\x18.declog.v1.RationalePageR\rrationalePage\x12\"\n" +
 	"\rhas_lost_rows\x18\x11 \x01(\bR\vhasLostRows\x12B\n" +
-	"\x11converted_entries\x18\x12 \x01(\v2\x15.declog.v1.IndexRangeR\x10convertedEntriesJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\x11\"\x92\x01\n" +
+	"\x11converted_entries\x18\x12 \x01(\v2\x15.declog.v1.IndexRangeR\x10convertedEntries\x12!\n" +
+	"\fis_confirmed\x18\x13 \x01(\bR\visConfirmedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\x11\"\x92\x01\n" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
 	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntriesJ\x04\b\x03\x10\x04\"\xb0\b\n" +

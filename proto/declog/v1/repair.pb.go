@@ -178,8 +178,8 @@ type ArchiveProgress struct {
 	ConvertedDepartures []string `protobuf:"bytes,43,rep,name=converted_departures,json=convertedDepartures,proto3" json:"converted_departures,omitempty"`
 	// The content of the marker in the object store from which converted_entries were read.
 	ConversionMarker []byte `protobuf:"bytes,44,opt,name=conversion_marker,json=conversionMarker,proto3" json:"conversion_marker,omitempty"`
-	// A release before 0.4 has uploaded objects from this data directory, and no conversion has read its object store yet.
-	ExpectsOldParts bool `protobuf:"varint,45,opt,name=expects_old_parts,json=expectsOldParts,proto3" json:"expects_old_parts,omitempty"`
+	// A finished conversion has not lacked the object store of a release before 0.4.
+	HasReadOldParts bool `protobuf:"varint,49,opt,name=has_read_old_parts,json=hasReadOldParts,proto3" json:"has_read_old_parts,omitempty"`
 	// Whether the conversion of converted_entries has found a part in the object store, and whether it has found no copy of a text.
 	HasFoundOldPart  bool `protobuf:"varint,46,opt,name=has_found_old_part,json=hasFoundOldPart,proto3" json:"has_found_old_part,omitempty"`
 	HasMissedOldText bool `protobuf:"varint,47,opt,name=has_missed_old_text,json=hasMissedOldText,proto3" json:"has_missed_old_text,omitempty"`
@@ -338,9 +338,9 @@ func (x *ArchiveProgress) GetConversionMarker() []byte {
 	return nil
 }
 
-func (x *ArchiveProgress) GetExpectsOldParts() bool {
+func (x *ArchiveProgress) GetHasReadOldParts() bool {
 	if x != nil {
-		return x.ExpectsOldParts
+		return x.HasReadOldParts
 	}
 	return false
 }
@@ -442,7 +442,7 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xf0\b\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xf7\b\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x03(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
@@ -460,12 +460,12 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\x10adopted_segments\x18) \x03(\v2\x15.declog.v1.IndexRangeR\x0fadoptedSegments\x124\n" +
 	"\x16lists_adopted_segments\x18* \x01(\bR\x14listsAdoptedSegments\x121\n" +
 	"\x14converted_departures\x18+ \x03(\tR\x13convertedDepartures\x12+\n" +
-	"\x11conversion_marker\x18, \x01(\fR\x10conversionMarker\x12*\n" +
-	"\x11expects_old_parts\x18- \x01(\bR\x0fexpectsOldParts\x12+\n" +
+	"\x11conversion_marker\x18, \x01(\fR\x10conversionMarker\x12+\n" +
+	"\x12has_read_old_parts\x181 \x01(\bR\x0fhasReadOldParts\x12+\n" +
 	"\x12has_found_old_part\x18. \x01(\bR\x0fhasFoundOldPart\x12-\n" +
 	"\x13has_missed_old_text\x18/ \x01(\bR\x10hasMissedOldText\x124\n" +
 	"\x16is_conversion_finished\x180 \x01(\bR\x14isConversionFinishedJ\x04\b\n" +
-	"\x10\x14J\x04\b\x15\x10\x18J\x04\b\x19\x10\x1cJ\x04\b\x1d\x10\x1e\"\x92\x01\n" +
+	"\x10\x14J\x04\b\x15\x10\x18J\x04\b\x19\x10\x1cJ\x04\b\x1d\x10\x1eJ\x04\b-\x10.\"\x92\x01\n" +
 	"\rRetentionScan\x120\n" +
 	"\x14catalog_first_number\x18\x01 \x01(\x04R\x12catalogFirstNumber\x120\n" +
 	"\x14first_retained_index\x18\x02 \x01(\x04R\x12firstRetainedIndex\x12\x1d\n" +

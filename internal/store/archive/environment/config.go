@@ -50,4 +50,6 @@ type Config struct {
 	RepairRationaleShard func(durable *pb.RationaleBundle, done func(error))
 	// QueueOldRationales queues texts of the votes on entry for their dispersal, and then runs done on the loop.
 	QueueOldRationales func(entry *pb.Entry, texts [][]byte, done func(error))
+	// HasDurableRationale searches the bundles for the text of a vote on entry, and then runs done on the loop. voter is an index in the entry's epoch.
+	HasDurableRationale func(entry *pb.Entry, voter int, digest signing.Digest, done func(bool, error))
 }

@@ -46,10 +46,12 @@ type Converter struct {
 	failure                  environment.FailureTracker
 	// departedPeer, if not nil, is the only source of texts.
 	departedPeer *int
+	// isDepartedSilent is set if departedPeer has not answered its latest request.
+	isDepartedSilent bool
 	// markerID is nil until the object store has the marker of this conversion. markerDueAt is the time of its next check.
 	markerID    []byte
 	markerDueAt time.Duration
-	// expectsParts, hasFoundPart and hasMissedText are those of pb.ArchiveProgress.
+	// expectsParts is the negation of has_read_old_parts in pb.ArchiveProgress, which also has the other two.
 	expectsParts, hasFoundPart, hasMissedText bool
 }
 
@@ -69,24 +71,26 @@ type oldDecision struct {
 
 type archivedText struct {
 	segmentNumber uint64
-	digest        signing.Digest
+	oldVote
 }
 
 // conversionStep is the result of the scan of some entries.
 type conversionStep struct {
 	converted        format.NumberRange
 	hasLeftHotWindow bool
-	decisions        []*oldDecision
+	// wasOldMember is set if this validator has run a release before 0.4, and so may have parts.
+	wasOldMember bool
+	decisions    []*oldDecision
 }
 
 func NewConverter(old *Store, losses *repair.LossDetector, progress *pb.ArchiveProgress) *Converter {
-	c := &Converter{Store: old, losses: losses, votes: newOldVoteFinder(old), firstHotHeight: progress.GetRationaleHeight()}
+	c := &Converter{Store: old, losses: losses, votes: newOldVoteFinder(old, old.env.Self), firstHotHeight: progress.GetRationaleHeight()}
 	c.segments, _ = lru.New[uint64, *oldSegment](cachedOldSegments) // It fails only if the size is not positive.
 	if progress.GetCustodyCount() == c.countCustody() {
 		c.converted, c.markerID = format.DecodeRange(progress.GetConvertedEntries()), progress.GetConversionMarker()
 		c.hasFoundPart, c.hasMissedText = progress.GetHasFoundOldPart(), progress.GetHasMissedOldText()
 	}
-	c.expectsParts = progress.GetExpectsOldParts() || progress.GetNextSegment() > 0 && !progress.GetListsAdoptedSegments()
+	c.expectsParts = !progress.GetHasReadOldParts()
 	return c
 }
 
@@ -99,7 +103,7 @@ func (c *Converter) FillProgress(progress *pb.ArchiveProgress) {
 	progress.CustodyCount, progress.RationaleHeight = c.countCustody(), c.firstHotHeight
 	progress.ConvertedEntries, progress.ConversionMarker = c.converted.Encode(), c.markerID
 	progress.IsConversionFinished = c.IsFinished()
-	progress.ExpectsOldParts, progress.HasFoundOldPart, progress.HasMissedOldText = c.expectsParts, c.hasFoundPart, c.hasMissedText
+	progress.HasReadOldParts, progress.HasFoundOldPart, progress.HasMissedOldText = !c.expectsParts, c.hasFoundPart, c.hasMissedText
 }
 
 func (c *Converter) countCustody() (count uint32) {
@@ -159,7 +163,7 @@ func (c *Converter) ConvertEntries(history ledger.OldHistory) {
 		if c.departedPeer != nil {
 			c.fetchDepartedTexts(step, queueTexts)
 		} else {
-			c.findArchivedTexts(step.decisions, queueTexts)
+			c.findArchivedTexts(step, queueTexts)
 		}
 	})
 }
@@ -188,6 +192,11 @@ func (c *Converter) finishStep(step *conversionStep, err error) {
 
 // scanEntries extends step until step.converted has maxCount entries. A failed call can be repeated.
 func (c *Converter) scanEntries(r *read.Reader, step *conversionStep, logSize, maxCount uint64) error {
+	if last, err := r.GetEntry(logSize - 1); err == nil {
+		_, step.wasOldMember = c.env.Log.FindEpoch(last.GetEpoch()).FindValidatorByName(c.getOwnName())
+	} else if !errors.Is(err, format.ErrPruned) {
+		return err
+	}
 	for len(step.decisions) < maxConvertedAtOnce && step.converted.End-step.converted.First < maxCount && (step.converted.First > 0 || step.converted.End < logSize) {
 		index, isDescending := step.converted.End, step.converted.End >= logSize
 		if isDescending {
@@ -233,12 +242,12 @@ func (c *Converter) scanDecision(r *read.Reader, step *conversionStep, entry *pb
 		case vote.height < r.Catalog.GetEnd().Height:
 			segment, err := r.FindSegmentByHeight(vote.height)
 			if err == nil {
-				decision.archived = append(decision.archived, archivedText{segment.GetNumber(), vote.digest})
+				decision.archived = append(decision.archived, archivedText{segment.GetNumber(), vote})
 			} else if !errors.Is(err, format.ErrPruned) {
 				return err
 			}
 		case c.departedPeer != nil:
-			decision.archived = append(decision.archived, archivedText{r.Catalog.GetSealedCount(), vote.digest})
+			decision.archived = append(decision.archived, archivedText{r.Catalog.GetSealedCount(), vote})
 		}
 	}
 	step.decisions = append(step.decisions, decision)
@@ -246,26 +255,27 @@ func (c *Converter) scanDecision(r *read.Reader, step *conversionStep, entry *pb
 }
 
 // findArchivedTexts takes each archived text from this validator's parts, or else from the holders' pages. It drops one that neither has.
-func (c *Converter) findArchivedTexts(decisions []*oldDecision, done func(error)) {
-	for _, decision := range decisions {
+func (c *Converter) findArchivedTexts(step *conversionStep, done func(error)) {
+	for _, decision := range step.decisions {
 		for ; len(decision.archived) > 0; decision.archived = decision.archived[1:] {
 			number, digest := decision.archived[0].segmentNumber, decision.archived[0].digest
 			segment, isCached := c.segments.Get(number)
+			var hasBucketPart bool
 			resumeSearch := func(err error) {
 				if err != nil {
 					done(err)
 					return
 				}
-				segment.isRestored, c.hasFoundPart = isCached, c.hasFoundPart || !isCached && len(segment.texts) > 0
+				segment.isRestored, c.hasFoundPart = isCached, c.hasFoundPart || hasBucketPart
 				c.segments.Add(number, segment)
-				c.findArchivedTexts(decisions, done)
+				c.findArchivedTexts(step, done)
 			}
 			switch {
 			case !isCached:
 				var err error
 				segment = &oldSegment{}
 				c.env.Scheduler.RunJob(runloop.PoolArchive, func() {
-					segment.texts, err = c.ReadParts(number)
+					segment.texts, hasBucketPart, err = c.readParts(number)
 					err = cmp.Or(err, c.compareMarker(c.markerID)) // markerID changes only between steps.
 				}, func() { resumeSearch(err) })
 				return
@@ -274,55 +284,14 @@ func (c *Converter) findArchivedTexts(decisions []*oldDecision, done func(error)
 			case !segment.isRestored:
 				c.RestoreParts(number, segment.texts, resumeSearch)
 				return
-			default:
-				c.hasMissedText = true
+			case step.wasOldMember && c.expectsParts && !c.hasFoundPart && !c.hasMissedText:
+				c.checkNeeded(decision.entry, decision.archived[0], func(isNeeded bool) {
+					c.hasMissedText, decision.archived = isNeeded, decision.archived[1:]
+					c.findArchivedTexts(step, done)
+				})
+				return
 			}
 		}
 	}
 	done(nil)
-}
-
-func (c *Converter) queueDecisions(decisions []*oldDecision, done func()) {
-	outstandingCount := 1
-	finishDecision := func() {
-		if outstandingCount--; outstandingCount == 0 {
-			done()
-		}
-	}
-	for _, decision := range decisions {
-		if len(decision.texts) > 0 {
-			outstandingCount++
-			c.queueDecision(decision, finishDecision)
-		}
-	}
-	finishDecision()
-}
-
-// queueDecision retries by itself, because a repeated step would queue the texts of its other decisions again.
-// It gives up the texts of a decision whose evidence is redacted, deleted or confirmed lost, because nobody could decrypt them.
-func (c *Converter) queueDecision(decision *oldDecision, done func()) {
-	c.env.QueueOldRationales(decision.entry, decision.texts, func(queueErr error) {
-		if queueErr == nil || errors.Is(queueErr, format.ErrPruned) || c.env.IsRedacted(signing.Marshal(decision.entry)) {
-			done()
-			return
-		}
-		handleLoss := func(isLost bool) {
-			if isLost {
-				done()
-				return
-			}
-			c.env.Logger.Warn("the rationales of an earlier release cannot be converted yet", "entry", decision.entry.GetIndex(), "error", queueErr)
-			c.env.Scheduler.RunAfter(read.FetchTimeout, func() { c.queueDecision(decision, done) })
-		}
-		read.Run(c.readers, func(r *read.Reader) (format.Run, error) {
-			_, row, err := r.FindEvidenceRun(decision.entry.GetIndex())
-			return row, err
-		}, func(row format.Run, err error) {
-			if err != nil {
-				handleLoss(false)
-			} else {
-				c.losses.ConfirmLoss(row, handleLoss)
-			}
-		})
-	})
 }

@@ -66,8 +66,33 @@ func (d *Departures) ListNames(isFinished bool) (names []string) {
 	return names
 }
 
-// fetchDepartedTexts asks the departed validator for the texts of step. It fails unless that has answered for each.
+// fetchDepartedTexts fails unless the departed validator has answered for each text of step. While that one is silent,
+// it is asked only for the texts that no durable bundle has, so one that converted its texts may be gone.
 func (c *Converter) fetchDepartedTexts(step *conversionStep, done func(error)) {
+	outstandingCount := 1
+	finishCheck := func() {
+		if outstandingCount--; outstandingCount == 0 {
+			c.requestDepartedTexts(step, done)
+		}
+	}
+	if c.isDepartedSilent {
+		for _, decision := range step.decisions {
+			texts := decision.archived
+			decision.archived, outstandingCount = nil, outstandingCount+len(texts)
+			for _, text := range texts {
+				c.checkNeeded(decision.entry, text, func(isNeeded bool) {
+					if isNeeded {
+						decision.archived = append(decision.archived, text)
+					}
+					finishCheck()
+				})
+			}
+		}
+	}
+	finishCheck()
+}
+
+func (c *Converter) requestDepartedTexts(step *conversionStep, done func(error)) {
 	var firstErr error
 	var departedRange format.NumberRange
 	outstandingCount := 1
@@ -83,9 +108,9 @@ func (c *Converter) fetchDepartedTexts(step *conversionStep, done func(error)) {
 	for _, decision := range step.decisions {
 		for _, missing := range decision.archived {
 			outstandingCount++
-			request := &pb.SegmentReadRequest{Number: missing.segmentNumber, OldRationaleDigest: missing.digest[:]}
+			request := &pb.SegmentReadRequest{Number: missing.segmentNumber, OldRationaleDigest: missing.digest[:], OldRationaleEntryIndex: decision.entry.GetIndex()}
 			c.fetcher.QueryPeer(*c.departedPeer, request, func(response *pb.SegmentReadResponse) {
-				if response.GetConvertedEntries() != nil {
+				if c.isDepartedSilent = response == nil; response.GetConvertedEntries() != nil {
 					departedRange = format.DecodeRange(response.GetConvertedEntries())
 				}
 				if sha256.Sum256(response.GetData()) == missing.digest {

@@ -55,18 +55,17 @@ type Store struct {
 	fetcher *read.Fetcher
 	// custodians has the index of the current custodian for the name of each validator of any epoch.
 	custodians map[string]int
-	// ownedNames holds this validator and its predecessors, also if it has departed.
-	ownedNames map[string]bool
+	// custodiansByVoter has the result of ListCustodians for the same names.
+	custodiansByVoter map[string][]string
 }
 
 func NewStore(readers *read.Factory, fetcher *read.Fetcher) *Store {
-	o, log := &Store{env: readers.Env, readers: readers, fetcher: fetcher, custodians: map[string]int{}, ownedNames: map[string]bool{}}, readers.Env.Log
-	ownName := o.getOwnName()
+	o, log := &Store{env: readers.Env, readers: readers, fetcher: fetcher, custodians: map[string]int{}, custodiansByVoter: map[string][]string{}}, readers.Env.Log
 	for epoch := uint64(genesis.Epoch); epoch <= log.GetEpoch(); epoch++ {
 		for index := range log.FindEpoch(epoch).Validators {
 			names := ListCustodians(log, epoch, index)
 			o.custodians[names[0]], _ = log.FindValidatorByName(names[len(names)-1])
-			o.ownedNames[names[0]] = slices.Contains(names, ownName)
+			o.custodiansByVoter[names[0]] = names
 		}
 	}
 	return o
@@ -74,9 +73,9 @@ func NewStore(readers *read.Factory, fetcher *read.Fetcher) *Store {
 
 func (o *Store) getOwnName() string { return o.env.Log.ListPeers()[o.env.Self].GetName() }
 
-// hasCustody applies to a departed validator as it did before its departure.
-func (o *Store) hasCustody(voterName string) bool {
-	return o.custodians[voterName] == o.env.Self || o.env.IsDeparted() && o.ownedNames[voterName]
+// hasCustody applies to a departed peer as it did before its departure.
+func (o *Store) hasCustody(peer int, voterName string) bool {
+	return slices.Contains(o.custodiansByVoter[voterName], o.env.Log.ListPeers()[peer].GetName())
 }
 
 // ListCustodians returns the name of the validator that had index in epoch, and then those of its successors up to the epoch of log.
@@ -98,7 +97,7 @@ func ListCustodians(log *genesis.Log, epoch uint64, index int) []string {
 func (o *Store) listKeySuffixes() []string {
 	suffixes := []string{""}
 	for _, name := range slices.Sorted(maps.Keys(o.custodians)) {
-		if suffix := format.FormatOwnerSuffix(&pb.Validator{Name: name}); o.ownedNames[name] {
+		if suffix := format.FormatOwnerSuffix(&pb.Validator{Name: name}); o.hasCustody(o.env.Self, name) {
 			suffixes = append(suffixes, suffix, suffix+"-restored")
 		}
 	}
@@ -107,6 +106,11 @@ func (o *Store) listKeySuffixes() []string {
 
 // ReadParts returns the texts of segment number in this validator's spool and object store. It blocks.
 func (o *Store) ReadParts(number uint64) (TextsByDigest, error) {
+	texts, _, err := o.readParts(number)
+	return texts, err
+}
+
+func (o *Store) readParts(number uint64) (_ TextsByDigest, hasBucketPart bool, _ error) {
 	texts, spool := TextsByDigest{}, o.env.Store.GetRationaleSpool()
 	spooledKeys, firstErr := spool.List("")
 	readPart := func(bucket objectstore.Bucket, key string) (isRead bool) {
@@ -123,10 +127,10 @@ func (o *Store) ReadParts(number uint64) (TextsByDigest, error) {
 	}
 	for _, suffix := range o.listKeySuffixes() {
 		for partNumber := 0; readPart(o.env.Bucket, format.FormatRationaleKey(o.env.Log.ID, number, partNumber, suffix)); {
-			partNumber++
+			partNumber, hasBucketPart = partNumber+1, true
 		}
 	}
-	return texts, firstErr
+	return texts, hasBucketPart, firstErr
 }
 
 // ServePage fills in response with the shards of a page that are in the custody of peer. It withholds each shard

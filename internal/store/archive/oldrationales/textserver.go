@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/pilgrim-cloud/declog/internal/net/hedge"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
@@ -21,8 +22,6 @@ type TextServer struct {
 	markerID   []byte
 	// mutex guards the other fields, which jobs use.
 	mutex sync.Mutex
-	// redacted is nil until it holds the digests of the texts on redacted entries. A departed validator learns of no further redaction.
-	redacted map[signing.Digest]bool
 	// segmentTexts are those of the segment that was read last.
 	segmentNumber uint64
 	segmentTexts  TextsByDigest
@@ -37,7 +36,7 @@ func (s *TextServer) MayServe(peer int) bool {
 	return s.old.env.IsDeparted() && s.old.custodians[s.old.getOwnName()] == peer
 }
 
-// ServeText fills in response. After a read error it has neither a text nor is_part_absent.
+// ServeText fills in response. After a read error, and unless the members confirm the request, it has neither a text nor is_part_absent.
 func (s *TextServer) ServeText(request *pb.SegmentReadRequest, response *pb.SegmentReadResponse, done func()) {
 	s.old.env.Scheduler.RunJob(runloop.PoolArchive, func() {
 		if len(s.markerID) > 0 && s.old.compareMarker(s.markerID) == nil {
@@ -47,7 +46,31 @@ func (s *TextServer) ServeText(request *pb.SegmentReadRequest, response *pb.Segm
 		}
 		text, err := s.readText(request)
 		response.Data, response.IsPartAbsent = text, text == nil && err == nil
-	}, done)
+	}, func() {
+		if response.Data == nil {
+			done()
+			return
+		}
+		s.requestConfirmations(request, func(isConfirmed bool) {
+			if !isConfirmed {
+				response.Data = nil
+			}
+			done()
+		})
+	})
+}
+
+// requestConfirmations asks a quorum, because the custodian may lie, and some members may have missed a redaction.
+func (s *TextServer) requestConfirmations(request *pb.SegmentReadRequest, done func(isConfirmed bool)) {
+	fetcher := s.old.fetcher
+	members := fetcher.ListOtherMembers()
+	fetcher.StartQuery(&pb.SegmentReadRequest{
+		RequestId: fetcher.AllocateRequestID(), ConfirmsOldRationale: true,
+		OldRationaleDigest: request.GetOldRationaleDigest(), OldRationaleEntryIndex: request.GetOldRationaleEntryIndex(),
+	}, &hedge.Request[*pb.SegmentReadResponse]{
+		Sources: members, MissingCount: s.old.env.CountQuorum(), SpareCount: len(members), Done: done,
+		Verify: func(_ int, response *pb.SegmentReadResponse, report func(bool)) { report(response.GetIsConfirmed()) },
+	})
 }
 
 // checkBucketIsMounted fails if the object store has nothing of the log, although this validator has evicted entries. It blocks.
@@ -63,30 +86,7 @@ func (s *TextServer) checkBucketIsMounted() error {
 	return err
 }
 
-// loadRedacted skips an entry that has left the hot window, because a departed validator cannot read the archive. It requires s.mutex, and blocks.
-func (s *TextServer) loadRedacted() error {
-	if s.redacted != nil {
-		return nil
-	}
-	reader, finder, redacted := s.old.readers.NewReader(), newOldVoteFinder(s.old), map[signing.Digest]bool{}
-	for _, withheld := range s.old.env.Store.GetRedactions().ListBundles() {
-		var votes []oldVote
-		entry, err := reader.GetEntry(withheld.GetBundle().GetEntryIndex())
-		if err == nil {
-			votes, err = finder.listVotes(reader, entry)
-		}
-		if err != nil && !environment.IsAbsentFromStore(err) {
-			return err
-		}
-		for _, vote := range votes {
-			redacted[vote.digest] = true
-		}
-	}
-	s.redacted = redacted
-	return nil
-}
-
-// readText returns nil and no error if this validator does not have the text, or withholds it. It blocks.
+// readText returns nil and no error if this validator does not have the text. It blocks.
 func (s *TextServer) readText(request *pb.SegmentReadRequest) ([]byte, error) {
 	digest, err := signing.DecodeDigest(request.GetOldRationaleDigest())
 	if err != nil {
@@ -94,9 +94,6 @@ func (s *TextServer) readText(request *pb.SegmentReadRequest) ([]byte, error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.loadRedacted(); err != nil || s.redacted[digest] {
-		return nil, err
-	}
 	store := s.old.env.Store
 	isReindexing := store.IsReindexing()
 	if text, err := store.GetRationale(digest); isReindexing || !environment.IsAbsentFromStore(err) {

@@ -20,6 +20,8 @@ const cachedVoteBlocks = 4096
 // oldVote locates a vote with a rationale.
 type oldVote struct {
 	height uint64
+	// voter is an index in the epoch of the vote.
+	voter  int
 	digest signing.Digest
 }
 
@@ -29,23 +31,24 @@ type orderedAttempt struct{ attemptID, proposalID signing.Digest }
 // voteBlock is what an oldVoteFinder keeps of a block.
 type voteBlock struct {
 	attempts []orderedAttempt
-	// ballots have a rationale and the valid signature of a voter in this validator's custody.
+	// ballots have a rationale and the valid signature of a voter in the custody of oldVoteFinder.custodian.
 	ballots []*pb.Ballot
 	// votes, by proposal ID, replaces ballots once their positions are resolved.
 	votes map[signing.Digest][]oldVote
 }
 
-// oldVoteFinder finds the votes on an entry whose rationales are in this validator's custody. It verifies each
+// oldVoteFinder finds the votes on an entry whose rationales are in the custody of one peer. It verifies each
 // ballot and position, because a text that a forged one attributed to another entry would escape a redaction.
 // It is not safe for concurrent use.
 type oldVoteFinder struct {
-	old    *Store
-	blocks *lru.Cache[uint64, *voteBlock]
+	old       *Store
+	custodian int
+	blocks    *lru.Cache[uint64, *voteBlock]
 }
 
-func newOldVoteFinder(old *Store) oldVoteFinder {
+func newOldVoteFinder(old *Store, custodian int) oldVoteFinder {
 	blocks, _ := lru.New[uint64, *voteBlock](cachedVoteBlocks) // It fails only if the size is not positive.
-	return oldVoteFinder{old: old, blocks: blocks}
+	return oldVoteFinder{old: old, custodian: custodian, blocks: blocks}
 }
 
 // listVotes omits the blocks that retention has deleted.
@@ -89,7 +92,7 @@ func (f *oldVoteFinder) loadBlock(r *read.Reader, height uint64) (*voteBlock, er
 }
 
 func (f *oldVoteFinder) hasRationaleInCustody(epoch *genesis.Log, signed *pb.SignedBallot, body *pb.Ballot) bool {
-	if voter := int(body.GetValidator()); voter >= len(epoch.Validators) || !f.old.hasCustody(epoch.Validators[voter].GetName()) {
+	if voter := int(body.GetValidator()); voter >= len(epoch.Validators) || !f.old.hasCustody(f.custodian, epoch.Validators[voter].GetName()) {
 		return false
 	}
 	var reader ballot.Reader
@@ -126,7 +129,7 @@ func (f *oldVoteFinder) resolveVotes(r *read.Reader, block *voteBlock, height ui
 			}
 			for index, proposalID := range proposalIDs {
 				if digest, err := signing.DecodeDigest(reader.GetRationaleDigest(&members[index])); err == nil {
-					votes[proposalID] = append(votes[proposalID], oldVote{height, digest})
+					votes[proposalID] = append(votes[proposalID], oldVote{height, int(body.GetValidator()), digest})
 				}
 			}
 		}
