@@ -35,33 +35,52 @@ type scriptedRationales struct {
 	node.Simulation
 	judge   judge.Judge
 	getText func(validator int) string
+	// hasLiar is false if that validator only votes first.
+	hasLiar bool
 }
 
-type networkWithoutRationales struct{ runloop.Network }
+// networkWithoutRationales answers each offer itself, so that the liar sends its votes.
+type networkWithoutRationales struct {
+	runloop.Network
+	scheduler runloop.Scheduler
+	handler   transport.Handler
+}
 
-func (n networkWithoutRationales) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
-	if message.GetRationale().GetOffer() == nil {
+func (n *networkWithoutRationales) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
+	offer := message.GetRationale().GetOffer()
+	if offer == nil {
 		n.Network.Send(peer, lane, message)
+		return
 	}
+	reply := &pb.RationaleReply{ShardRoot: offer.GetBundle().GetEncoding().GetShardRoot(), Progress: pb.RationaleProgress_RATIONALE_PROGRESS_DURABLE}
+	n.scheduler.RunAfter(0, func() {
+		n.handler.HandleMessage(peer, &pb.PeerMessage{Body: &pb.PeerMessage_Rationale{Rationale: &pb.RationaleMessage{Body: &pb.RationaleMessage_Reply{Reply: reply}}}})
+	})
 }
 
 func (scriptedRationales) ListInterceptors() []connect.Interceptor { return nil }
 
 func (s scriptedRationales) WrapReplica(config *replica.Config) (func(transport.Handler) transport.Handler, error) {
 	scheduler, self, delay := config.Scheduler, config.Self, time.Second
+	network := &networkWithoutRationales{Network: config.Network, scheduler: scheduler}
 	if self == liarIndex {
-		config.Network, delay = networkWithoutRationales{config.Network}, 0
+		if delay = 0; s.hasLiar {
+			config.Network = network
+		}
 	}
 	config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
 		judgment, err := s.judge.Judge(context.Background(), judged)
 		judgment.Rationale = s.getText(self)
 		scheduler.RunAfter(delay, func() { done(judgment, err) })
 	}
-	return func(handler transport.Handler) transport.Handler { return handler }, nil
+	return func(handler transport.Handler) transport.Handler {
+		network.handler = handler
+		return handler
+	}, nil
 }
 
 // startClusterWithTexts makes the liar always give sharedText, and the others until isFirstDecided.
-func startClusterWithTexts(t *testing.T, sharedText string, isFirstDecided *atomic.Bool) *testCluster {
+func startClusterWithTexts(t *testing.T, sharedText string, isFirstDecided *atomic.Bool, hasLiar bool) *testCluster {
 	getText := func(validator int) string {
 		if validator == liarIndex || !isFirstDecided.Load() {
 			return sharedText
@@ -70,7 +89,7 @@ func startClusterWithTexts(t *testing.T, sharedText string, isFirstDecided *atom
 	}
 	return startClusterWith(t, newFixture(true), 4, 0, func(config *node.Config) {
 		config.NewSimulation = func(log *genesis.Log, _ *pb.Validator, _ *slog.Logger) (node.Simulation, error) {
-			return scriptedRationales{judge: simulated.New(config.SimulatedJudge, log.Validators, 0), getText: getText}, nil
+			return scriptedRationales{judge: simulated.New(config.SimulatedJudge, log.Validators, 0), getText: getText, hasLiar: hasLiar}, nil
 		}
 	})
 }
@@ -79,7 +98,7 @@ func TestDigestThatALiarSignsOnAnotherEntryRevealsNoRedactedRationale(t *testing
 	t.Parallel()
 	const secret = "the log has the password hunter2"
 	var isFirstDecided atomic.Bool
-	c := startClusterWithTexts(t, secret, &isFirstDecided)
+	c := startClusterWithTexts(t, secret, &isFirstDecided, true)
 	request, unrelatedRequest := c.newRequest(0, workload.Harmful), c.newRequest(1, workload.Harmful)
 	leaked := require.Value(c.client.Submit(c.ctx, request))
 	isFirstDecided.Store(true)
@@ -109,7 +128,7 @@ func TestEqualTextOnAnotherEntryMakesNoRationaleDurable(t *testing.T) {
 	t.Parallel()
 	const sharedText = "the backup is stale"
 	var isFirstDecided atomic.Bool
-	c := startClusterWithTexts(t, sharedText, &isFirstDecided)
+	c := startClusterWithTexts(t, sharedText, &isFirstDecided, true)
 	first := require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Harmful)))
 	isFirstDecided.Store(true)
 	second, digest := require.Value(c.client.Submit(c.ctx, c.newRequest(1, workload.Harmful))), sha256.Sum256([]byte(sharedText))
@@ -117,8 +136,8 @@ func TestEqualTextOnAnotherEntryMakesNoRationaleDurable(t *testing.T) {
 	author := references[slices.IndexFunc(references, func(r client.RationaleReference) bool { return r.Validator != liarIndex })].Validator
 	service := connectAs(t, "reader", c.endpoints[author])
 	require.Value(service.GetDecision(c.ctx, &pb.GetDecisionRequest{Selector: selectIndex(second.Index).GetSelector(), WaitMs: 30_000}))
-	for require.Value(service.GetRationale(c.ctx, &pb.GetRationaleRequest{Digest: digest[:], Index: &first.Index})).GetAwaitsDispersal() {
-		time.Sleep(50 * time.Millisecond)
+	if require.Value(service.GetRationale(c.ctx, &pb.GetRationaleRequest{Digest: digest[:], Index: &first.Index})).GetAwaitsDispersal() {
+		t.Errorf("the rationale on entry %d is not durable", first.Index)
 	}
 	_, err := service.GetRationale(c.ctx, &pb.GetRationaleRequest{Digest: digest[:], Index: &second.Index})
 	require.ErrorContains(t, err, "not yet durable")
@@ -126,7 +145,7 @@ func TestEqualTextOnAnotherEntryMakesNoRationaleDurable(t *testing.T) {
 
 func TestClientReadsTheRationalesOfABurstUnderTheirSharedDigests(t *testing.T) {
 	t.Parallel()
-	c := startClusterWithTexts(t, "the backup is recent", &atomic.Bool{})
+	c := startClusterWithTexts(t, "the backup is recent", &atomic.Bool{}, false)
 	decisions := make([]*verify.Decision, 16)
 	var group sync.WaitGroup
 	for index := range decisions {
@@ -138,8 +157,8 @@ func TestClientReadsTheRationalesOfABurstUnderTheirSharedDigests(t *testing.T) {
 	for _, decision := range decisions {
 		for _, reference := range require.Value(c.client.ListRationales(c.ctx, decision)) {
 			read := require.Value(c.client.ReadRationale(c.ctx, reference))
-			if reference.Validator == liarIndex && !read.AwaitsDispersal {
-				t.Errorf("the undispersed rationale %+v is reported as durable", reference)
+			if read.AwaitsDispersal {
+				t.Errorf("the rationale %+v of a decision is not durable", reference)
 			}
 			if reference.IsShared {
 				sharedCount++

@@ -73,7 +73,6 @@ func (e *Executor) Speculate(id signing.Digest, block *pb.Block) *ExecutedBlock 
 	return executed
 }
 
-
 // Finalize appends the entries of the speculated block to the store.
 func (e *Executor) Finalize(id signing.Digest, block *pb.Block) *ExecutedBlock {
 	executed, height := e.finalized.speculated, block.GetHeader().GetHeight()
