@@ -29,3 +29,16 @@ func TestSealedSegmentIsBuiltWithItsOwnBoundsAfterAParameterChange(t *testing.T)
 		}
 	}
 }
+
+// A validator with a new disk starts at segment 0, whose record is only in the header of a later one.
+func TestSealerPassesSealedSegmentsWhoseHeadersAreLost(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 400))
+	v.eraseHistory(0, 1, 2, 3)
+	v.restartServices(discardProgress)
+	service := v.services[0]
+	v.advanceFor(15 * time.Minute)
+	if sealedCount := service.env.GetCatalog().GetSealedCount(); service.sealer.NextNumber != sealedCount || service.IsComplete() {
+		t.Errorf("the sealer is at segment %d and IsComplete is %t, expected segment %d and false", service.sealer.NextNumber, service.IsComplete(), sealedCount)
+	}
+}

@@ -22,8 +22,16 @@ func (t *FailureTracker) RecordResult(now time.Duration, err error) {
 
 // DescribeLasting returns the latest error if all attempts over lastingFailureTime have failed, or else "".
 func (t *FailureTracker) DescribeLasting() string {
-	if t.lastError == nil || t.lastAt-t.firstAt < lastingFailureTime {
+	if t.GetDuration() < lastingFailureTime {
 		return ""
 	}
 	return t.lastError.Error()
+}
+
+// GetDuration returns the time over which all attempts have failed, or 0.
+func (t *FailureTracker) GetDuration() time.Duration {
+	if t.lastError == nil {
+		return 0
+	}
+	return t.lastAt - t.firstAt
 }

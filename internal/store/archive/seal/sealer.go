@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	// sealedReadTimeout bounds the retries for the record or the header of a sealed segment. If it is lost, the later segments must still be sealed.
+	sealedReadTimeout = time.Minute
 	// lagSampleCount calls of Advance pass before the builder reads what was finalized, so that late shards can arrive.
 	lagSampleCount = 8
 	// The backlog of samples that accrues while a segment awaits its seal shrinks by 1/catchUpDivisor and one sample per call,
@@ -54,7 +56,7 @@ type LossDetector interface {
 //	complete  builder.IsComplete        finishSegment                          finished
 //	building  otherwise                 loadSealedRationales or extendSegment  complete
 //
-// A failed step is repeated. If local data does not suffice for a sealed segment, leaveSegments instead returns to idle at a later one.
+// A failed step is repeated. If local data does not suffice for a sealed segment, or its header stays unreadable, leaveSegments instead returns to idle at a later one.
 type Sealer struct {
 	env     *environment.Environment
 	readers *read.Factory
@@ -185,6 +187,8 @@ func readSealed[T any](s *Sealer, operation func(*read.Reader) (T, error), next 
 		switch {
 		case errors.Is(err, format.ErrPruned):
 			s.leaveSegments(1)
+		case err != nil && s.isSealed() && s.Failure.GetDuration() >= sealedReadTimeout:
+			s.handleBuildFailure(err)
 		case err != nil:
 			s.retryStep(err)
 		default:
