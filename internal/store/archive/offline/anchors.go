@@ -217,17 +217,7 @@ func (o *Archive) isConfirmedByTrailers() bool {
 		if segment.GetSubtreeFirstNumber() != nextNumber {
 			return false
 		}
-		results := make(chan bool, len(o.stores))
-		for _, store := range o.stores {
-			go func() { results <- o.hasTrailer(store, segment) }()
-		}
-		missingCount := o.votes.byzantineCount + 1
-		for answerCount := 0; answerCount < len(o.stores) && missingCount > 0; answerCount++ {
-			if <-results {
-				missingCount--
-			}
-		}
-		if missingCount > 0 {
+		if !o.hasConfirmedTrailer(segment) {
 			return false
 		}
 		nextNumber = segment.GetNumber() + 1
@@ -320,4 +310,30 @@ func (o *Archive) listShards(store *OfflineStore, number uint64) (shardIndexes [
 		}
 	}
 	return shardIndexes
+}
+
+// hasConfirmedTrailer reports whether hasTrailer holds for more than f stores.
+func (o *Archive) hasConfirmedTrailer(segment *pb.Segment) bool {
+	type trailerResult struct {
+		store   *OfflineStore
+		isFound bool
+	}
+	results, outstanding := make(chan trailerResult, len(o.stores)), slices.Clone(o.stores)
+	for _, store := range o.stores {
+		go func() { results <- trailerResult{store, o.hasTrailer(store, segment)} }()
+	}
+	missingCount := o.votes.byzantineCount + 1
+	for startedAt := time.Now(); missingCount > 0 && len(outstanding) > 0; {
+		select {
+		case result := <-results:
+			if outstanding = slices.DeleteFunc(outstanding, func(store *OfflineStore) bool { return store == result.store }); result.isFound {
+				missingCount--
+			}
+		case <-time.After(offlineHedgeDelay):
+			if o.abandonStores(outstanding, time.Since(startedAt)) {
+				return false
+			}
+		}
+	}
+	return missingCount == 0
 }

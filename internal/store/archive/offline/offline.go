@@ -30,6 +30,8 @@ type Archive struct {
 	stores  []*OfflineStore
 	anchor  *pb.ArchiveAnchor
 	votes   anchorVotes
+	// reportTimeout is not nil while the anchor is only a candidate.
+	reportTimeout func(*OfflineStore)
 }
 
 // Open selects the longest catalog that more than f of buckets have, that a quorum's certificate covers, and whose end
@@ -67,7 +69,7 @@ func Open(verifier *verify.Verifier, buckets []objectstore.Bucket, reportError f
 				timeout = time.After(anchorTimeout)
 			}
 		case <-timeout:
-			if o, err := selectAnchor(verifier, stores, sets); err == nil {
+			if o, err := selectAnchor(verifier, stores, sets, reportError); err == nil {
 				for _, store := range outstanding {
 					reportError(store.index, fmt.Errorf("its anchors are ignored: the read timed out %v after those of the other object stores", anchorTimeout))
 				}
@@ -75,10 +77,10 @@ func Open(verifier *verify.Verifier, buckets []objectstore.Bucket, reportError f
 			}
 		}
 	}
-	return selectAnchor(verifier, stores, sets)
+	return selectAnchor(verifier, stores, sets, reportError)
 }
 
-func selectAnchor(verifier *verify.Verifier, stores []*OfflineStore, sets []anchorSet) (*Archive, error) {
+func selectAnchor(verifier *verify.Verifier, stores []*OfflineStore, sets []anchorSet, reportError func(bucketIndex int, err error)) (*Archive, error) {
 	log := verifier.GetLatestEpoch()
 	votes := anchorVotes{sets, log.ByzantineCount}
 	err := fmt.Errorf("fewer than %d object stores have the same anchor of log %s", log.ByzantineCount+1, log.ID)
@@ -88,10 +90,14 @@ func selectAnchor(verifier *verify.Verifier, stores []*OfflineStore, sets []anch
 				env := &environment.Environment{Config: environment.Config{Log: log}}
 				env.Catalog.Store(new(format.Catalog(anchor.GetCatalog())))
 				o := &Archive{readers: read.NewFactory(env, nil), stores: stores, anchor: anchor, votes: votes}
+				o.reportTimeout = func(store *OfflineStore) {
+					reportError(store.index, fmt.Errorf("it has not answered within %v, so a later segment that needs it may be omitted", candidateTimeout))
+				}
 				if !isConfirmed && !o.isConfirmedByTrailers() {
 					continue
 				}
 				if err = o.verifyAnchor(verifier); err == nil {
+					o.reportTimeout = nil
 					return o, nil
 				}
 			}

@@ -24,6 +24,8 @@ const (
 	maxOfflineAttempts = 100_000
 	// offlineHedgeDelay is the time after which a read also asks further object stores.
 	offlineHedgeDelay = time.Second
+	// candidateTimeout is the wait for the last stores when the end of a candidate anchor is read. That segment may never have been sealed.
+	candidateTimeout = 10 * time.Second
 	// A failed request is repeated for offlineRetryTimeout, after delays that double from minOfflineBackoff.
 	offlineRetryTimeout = 10 * time.Second
 	minOfflineBackoff   = 20 * time.Millisecond
@@ -40,6 +42,8 @@ type OfflineStore struct {
 	isSuspect atomic.Bool
 	// isDown is set from a request that has used up its retries until the next answer. Meanwhile no request is repeated.
 	isDown atomic.Bool
+	// hasTimedOut is set once the store has exceeded candidateTimeout.
+	hasTimedOut atomic.Bool
 }
 
 // retryRequest repeats request while its error is neither a loss nor that of a local file.
@@ -122,11 +126,12 @@ func (o *Archive) restoreRun(requested format.Run) (*format.DecodedRun, error) {
 			return decoded, nil
 		}
 	}
-	for len(f.outstanding) > 0 {
+	for startedAt := time.Now(); len(f.outstanding) > 0 && !o.abandonStores(f.outstanding, time.Since(startedAt)); {
 		if decoded := f.collectRows(); decoded != nil {
 			return decoded, nil
 		}
 	}
+	stores = slices.DeleteFunc(stores, func(store *OfflineStore) bool { return slices.Contains(f.outstanding, store) })
 	if decoded := f.decodeFromSupplements(o.readers.Env, stores); decoded != nil {
 		return decoded, nil
 	}
@@ -135,6 +140,22 @@ func (o *Archive) restoreRun(requested format.Run) (*format.DecodedRun, error) {
 		err = fmt.Errorf("%w; one failed with: %s", err, f.lastErr.Error())
 	}
 	return nil, err
+}
+
+// abandonStores reports whether the read of a candidate anchor stops waiting for outstanding, which may repeat a store.
+// As for the anchors themselves, that applies only to at most t-f stores.
+func (o *Archive) abandonStores(outstanding []*OfflineStore, waitTime time.Duration) bool {
+	log := o.readers.Env.Log
+	silent := slices.DeleteFunc(slices.Clone(o.stores), func(store *OfflineStore) bool { return !slices.Contains(outstanding, store) })
+	if o.reportTimeout == nil || len(silent) > log.Committee.GetFaultTolerance()-log.ByzantineCount || len(o.stores)-len(silent) <= log.Committee.GetFaultTolerance()+log.ByzantineCount {
+		return false
+	}
+	for _, store := range silent {
+		if waitTime >= candidateTimeout && !store.hasTimedOut.Swap(true) {
+			o.reportTimeout(store)
+		}
+	}
+	return !slices.ContainsFunc(silent, func(store *OfflineStore) bool { return !store.hasTimedOut.Load() })
 }
 
 // collectRows waits for the outstanding reads, for at most offlineHedgeDelay. It returns nil if the rows do not suffice.
