@@ -39,7 +39,9 @@ func TestRetryGetsTheVerdictsOfTheCallsInProgress(t *testing.T) {
 				})
 				s.runFor(time.Second)
 				ingress := s.getLeader(s.getTerm() + 5)
-				ingress.setBehaviors(adversary.InconsistentShards)
+				if ingress.isByzantine = true; firstAttempt != "orphaned" { // With two attempts in one block, no judge would start early.
+					ingress.setBehaviors(adversary.InconsistentShards)
+				}
 				s.runFor(2 * time.Second)
 				if firstAttempt == "orphaned" {
 					s.getLeader(s.getTerm()).isByzantine = true
