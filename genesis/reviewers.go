@@ -63,6 +63,18 @@ func CheckTeamScope(team *pb.ReviewerTeam, change *pb.Change) error {
 	return nil
 }
 
+// CheckKubernetesScope is CheckTeamScope for the names in kubernetes.affects. From version 5 on, the ledger requires both.
+// A destroyed name, such as that of a namespace, is also in a scope that has everything below it.
+func CheckKubernetesScope(team *pb.ReviewerTeam, change *pb.Change) error {
+	for _, affected := range ListKubernetesNames(change) {
+		name, isDestroyed := strings.CutPrefix(affected, DeletionPrefix)
+		if MayLeavePrefix(name) || !IsInTeamScope(team, name) && (!isDestroyed || !IsInTeamScope(team, name+"/*")) {
+			return fmt.Errorf("the change also affects %q, which is outside the scope of team %q", name, team.GetName())
+		}
+	}
+	return nil
+}
+
 // CheckReviewers returns an error unless the team that resolution names may give it, and each of reviewerNames may sign it.
 // It returns nil if resolution names no team.
 func (l *Log) CheckReviewers(resolution *pb.Resolution, reviewerNames ...string) error {

@@ -5,18 +5,30 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // checkTeamApproval keeps a team from overriding the operators' revocation of a client, or a rule of their policies.
 // For the operators' own approvals, only the ingress checks those rules.
 func (s State) checkTeamApproval(resolution *pb.Resolution) error {
-	if resolution.GetTeam() == "" || !resolution.GetApproved() {
+	if resolution.GetTeam() == "" {
 		return nil
+	} else if err := s.checkKubernetesScope(resolution); err != nil || !resolution.GetApproved() {
+		return err
 	}
 	_, err := s.Log.FindProposer(resolution.GetProposal())
 	if err = cmp.Or(err, s.checkChangeRules(resolution.GetProposal().GetChange())); err != nil {
 		return fmt.Errorf("team %q can only deny escalation %d: %w", resolution.GetTeam(), resolution.GetEscalationIndex(), err)
+	}
+	return nil
+}
+
+func (s State) checkKubernetesScope(resolution *pb.Resolution) error {
+	if s.ComparesLiteralNames {
+		return nil
+	} else if err := genesis.CheckKubernetesScope(s.Log.FindTeam(resolution.GetTeam()), resolution.GetProposal().GetChange()); err != nil {
+		return fmt.Errorf("escalation %d: %w", resolution.GetEscalationIndex(), err)
 	}
 	return nil
 }

@@ -199,7 +199,11 @@ func (n *Notifier) handleEntry(ctx context.Context, entry *verify.Decision) erro
 
 func (n *Notifier) isSelected(entry *verify.Decision) bool {
 	return entry.Outcome == pb.Outcome_OUTCOME_ESCALATED &&
-		(n.Team == "" || genesis.CheckTeamScope(n.configuration.FindTeam(n.Team), entry.GetProposal().GetChange()) == nil)
+		(n.Team == "" || isInTeamScope(n.configuration.FindTeam(n.Team), entry.GetProposal().GetChange()))
+}
+
+func isInTeamScope(team *pb.ReviewerTeam, change *pb.Change) bool {
+	return genesis.CheckTeamScope(team, change) == nil && genesis.CheckKubernetesScope(team, change) == nil
 }
 
 func (n *Notifier) announceIfSelected(ctx context.Context, entry *verify.Decision) error {
@@ -215,7 +219,7 @@ func (n *Notifier) announceIfSelected(ctx context.Context, entry *verify.Decisio
 func (n *Notifier) deliverEscalation(ctx context.Context, entry *verify.Decision) error {
 	event := Event{Type: "escalation.opened", LogID: n.position.LogID, Teams: []string{}, Escalation: audit.SummarizeDecision(entry)}
 	for _, team := range n.configuration.Configuration.GetReviewerTeams() {
-		if genesis.CheckTeamScope(team, entry.GetProposal().GetChange()) == nil {
+		if isInTeamScope(team, entry.GetProposal().GetChange()) {
 			event.Teams = append(event.Teams, team.GetName())
 		}
 	}

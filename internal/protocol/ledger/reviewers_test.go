@@ -99,6 +99,24 @@ func TestTeamResolvesOnlyWithinItsScope(t *testing.T) {
 	h.applyAction(h.draftReview(foreign, true, "payroll", "payroll-1", "payroll-0"))
 }
 
+// V5-317.
+func TestTeamScopeNeedsTheAffectedKubernetesNames(t *testing.T) {
+	h := newClaimHarness(t)
+	h.applyAction(h.draftChange(newTeam("pay")))
+	escalateWithNames := func(resource, list string) uint64 {
+		return h.escalateChange(resource, func(proposal *pb.Proposal) {
+			proposal.Change.Action, proposal.Change.Content = "kubernetes.update", `{"kubernetes":{"affects":`+list+`}}`
+		})
+	}
+	for number, list := range []string{`["kubernetes.delete:payroll/a"]`, `["pay/b","payroll/a"]`, `["pay"]`, `["pay/%2e%2e/payroll"]`} {
+		index := escalateWithNames(fmt.Sprint("pay/", number), list)
+		for _, isApproved := range []bool{true, false} {
+			h.requireRejected(h.draftReview(index, isApproved, "pay", "pay-0"), `outside the scope of team "pay"`)
+		}
+	}
+	h.applyAction(h.draftReview(escalateWithNames("pay/a", `["kubernetes.delete:pay","kubernetes.delete:pay/b","pay/c"]`), true, "pay", "pay-0"))
+}
+
 func TestReviewerSignsNoOtherAction(t *testing.T) {
 	h := newClaimHarness(t)
 	h.applyAction(h.draftChange(newTeam("pay", func(team *pb.ReviewerTeam) { team.Resources = []string{"*"} })))
