@@ -20,6 +20,7 @@ const (
 	statusRefused         status = "refused"
 	statusUnknown         status = "unknown"
 	statusCompleted       status = "completed"
+	statusFailed          status = "failed"
 	statusUnauthenticated status = "unauthenticated"
 	statusDenied          status = "denied"
 	statusInvalid         status = "invalid"
@@ -32,6 +33,7 @@ var httpStatusCodes = map[status]int{
 	statusRefused:         http.StatusForbidden,
 	statusUnknown:         http.StatusBadGateway,
 	statusCompleted:       http.StatusGone,
+	statusFailed:          http.StatusFailedDependency,
 	statusUnauthenticated: http.StatusUnauthorized,
 	statusDenied:          http.StatusForbidden,
 	statusInvalid:         http.StatusBadRequest,

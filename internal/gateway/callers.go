@@ -29,11 +29,16 @@ type caller struct {
 	name string
 	// scope has the resources that the caller may name: each a name, or a prefix followed by "*".
 	scope []string
+	// gatewayScope is that of the gateway's client. It is empty if that has no limit.
+	gatewayScope []string
 }
 
 func (c caller) checkScope(resource string) error {
-	if !slices.ContainsFunc(c.scope, func(pattern string) bool { return genesis.MatchResource(pattern, resource) }) {
+	matchesResource := func(pattern string) bool { return genesis.MatchResource(pattern, resource) }
+	if !slices.ContainsFunc(c.scope, matchesResource) {
 		return newAnswer(statusDenied, "resource %q is outside the scope %q of caller %q", resource, c.scope, c.name)
+	} else if len(c.gatewayScope) > 0 && !slices.ContainsFunc(c.gatewayScope, matchesResource) {
+		return newAnswer(statusDenied, "resource %q is outside the scope %q of the gateway's client", resource, c.gatewayScope)
 	}
 	return nil
 }

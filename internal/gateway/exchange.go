@@ -52,7 +52,7 @@ type exchange struct {
 func (e *exchange) admitCaller() (err error) {
 	if e.admission.RLock(); e.isClosed {
 		err = errors.New("the gateway is shutting down")
-	} else {
+	} else if err = e.applyRegistration(); err == nil {
 		e.release, err = e.limiter.admitCall(e.caller.name)
 	}
 	if err != nil {

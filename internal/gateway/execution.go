@@ -18,7 +18,7 @@ import (
 //	none                                may claim
 //	a grant                             waits for the result, then answers unknown
 //	not sent, or an operator's failure  may claim
-//	any other result                    answers completed, unless the call is recurring, or was rejected and has no idempotency key
+//	any other result                    answers completed or failed, unless the call is recurring, or was rejected and has no idempotency key
 
 // maxRepeatedGrants bounds how often an idempotent call passes under one authorization.
 const maxRepeatedGrants = 8
@@ -192,10 +192,10 @@ func (e *exchange) confirmUnexecuted(ctx context.Context, cause error, fallback 
 	return newAnswer(statusUnavailable, "this request executed nothing, but the log has not shown whether an earlier one has: %v", err)
 }
 
-// isExecutionState reports whether err says that an earlier request has, or may have, executed the call.
+// isExecutionState reports whether err says that an earlier request has, or may have, forwarded the call.
 func isExecutionState(err error) bool {
 	a, isAnswer := errors.AsType[*answer](err)
-	return isAnswer && (a.Status == statusCompleted || a.Status == statusUnknown) || errors.Is(err, errRepeatable)
+	return isAnswer && (a.Status == statusCompleted || a.Status == statusFailed || a.Status == statusUnknown) || errors.Is(err, errRepeatable)
 }
 
 // getAge uses ledger time, so that no error of the local clock ends a cooldown or a window.
@@ -223,7 +223,11 @@ func newUnknownAnswer(grant *verify.Decision, cause string) *answer {
 }
 
 func (e *exchange) newCompletedAnswer(result *verify.Decision) *answer {
-	effect := map[pb.Outcome]string{pb.Outcome_OUTCOME_APPLIED: "as applied", pb.Outcome_OUTCOME_FAILED: "as failed"}[result.Outcome]
+	if result.Outcome == pb.Outcome_OUTCOME_FAILED {
+		return newClaimAnswer(statusFailed, result, "the upstream server has rejected an earlier request of this call, so it was not forwarded again; entry %d records it as failed (%s)%s",
+			result.Index, result.GetClaim().GetNote(), e.call.describeRepetition())
+	}
+	effect := map[pb.Outcome]string{pb.Outcome_OUTCOME_APPLIED: "as applied"}[result.Outcome]
 	return newClaimAnswer(statusCompleted, result, "an earlier request has executed this call, so it was not forwarded again; entry %d records it %s at %s%s",
 		result.Index, cmp.Or(effect, "with an unknown effect"), time.UnixMilli(result.Entry.GetLedgerTimeMs()).UTC().Format(time.RFC3339), e.call.describeRepetition())
 }

@@ -101,10 +101,10 @@ func (u *faultyUpstream) getRecord(name string) (requestCount int, hasEffect boo
 func (u *faultyUpstream) checkRequest(target *instance, name, call string) {
 	earlierCount, _ := u.getRecord(name)
 	received, err := target.sendRequest(target.t.Context(), call)
-	if err == nil && earlierCount > 0 && !slices.Contains([]status{statusCompleted, statusUnknown, statusUnavailable}, received.status) {
+	if err == nil && earlierCount > 0 && !slices.Contains([]status{statusCompleted, statusFailed, statusUnknown, statusUnavailable}, received.status) {
 		target.t.Errorf("a retry of the executed call %s has the status %q: %s", name, received.status, received.body)
-	} else if count, _ := u.getRecord(name); received.status == statusCompleted && count == 0 {
-		target.t.Errorf("call %s is completed, but did not reach the upstream server: %s", name, received.body)
+	} else if count, hasEffect := u.getRecord(name); received.status == statusCompleted && count == 0 || received.status == statusFailed && (count == 0 || hasEffect) {
+		target.t.Errorf("call %s is %s, but has %d requests and the effect %t: %s", name, received.status, count, hasEffect, received.body)
 	}
 }
 

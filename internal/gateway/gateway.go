@@ -16,8 +16,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const (
@@ -73,10 +71,10 @@ func (g *Gateway) Connect(ctx context.Context, cluster Cluster, clientName strin
 	if err != nil {
 		return fmt.Errorf("read the log's configuration: %w", err)
 	}
-	if own := state.Log.FindClient(clientName); !own.HasRole(pb.Role_ROLE_PROPOSER) || !own.HasRole(pb.Role_ROLE_READER) || !own.HasRole(pb.Role_ROLE_GATEWAY) {
+	if g.pipeline.cluster, g.pipeline.clientName = cluster, clientName; !g.pipeline.storeRegistration(state.Log) {
 		return fmt.Errorf("client %q needs the roles proposer, reader and gateway", clientName)
 	}
-	g.pipeline.cluster, g.pipeline.clientName = cluster, clientName
+	g.pipeline.background.Go(g.pipeline.followRegistration)
 	loaded := make(chan struct{})
 	g.pipeline.background.Go(func() { g.pipeline.followLog(loaded) })
 	select {

@@ -24,6 +24,7 @@ const (
 
 const mcpInstructions = `A decision log must authorize each call that changes something. An error that starts with "declog: pending" means that nothing ` +
 	`was executed yet: repeat exactly the same call later. After "declog: refused", report the stated cause, and do not reword the call. ` +
+	`After "declog: failed", the server has rejected the call without executing it. ` +
 	`After "declog: unknown" or "declog: completed", the call may have been executed, so do not achieve its effect in another way. ` +
 	`Equal calls are executed once. To execute one again on purpose, give it a new value of the argument ` + keyArgument + `.`
 

@@ -57,6 +57,9 @@ type pipeline struct {
 	metrics          *metrics
 	logger           *slog.Logger
 
+	// registration is nil while the client is revoked.
+	registration atomic.Pointer[genesis.Client]
+
 	// lifetime ends when the gateway closes, which then waits for background.
 	lifetime   context.Context
 	background sync.WaitGroup

@@ -212,7 +212,7 @@ func TestUpstreamRejectionIsRecordedAsAFinalFailure(t *testing.T) {
 	failure := f.startInstance().requireStatus(statusForwarded, approvedCall)
 	requireEqual(t, failure.code, http.StatusLocked)
 	requireEqual(t, f.waitForResult(failure.entry).Outcome, pb.Outcome_OUTCOME_FAILED)
-	requireText(t, f.startInstance().requireStatus(statusCompleted, approvedCall).body, "as failed")
+	requireText(t, f.startInstance().requireStatus(statusFailed, approvedCall).body, "as failed (HTTP status 423)")
 	f.startInstance().requireStatus(statusForwarded, approvedCall, "Idempotency-Key: new")
 	aborted := f.requireCounts(2, 2)[0]
 	_, err := f.admin.ClaimChanges(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: f.findLastClaim(aborted.Index).GetClaim().GetClaimId()}, aborted)

@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the gateway.
 
-**Symptom.** An approver did not see whether a deletion orphans the object's dependents. A second deletion of the terminating object could replace `Orphan` with `Background`, and needed no decision.
+**Symptom.** An approver did not see whether a deletion orphans the object's dependents. A second deletion of the terminating object could replace `Orphan` with `Background`, and needed no decision. Another model showed that it also removed a claim's last finalizer, `foregroundDeletion`, despite a legal hold.
 
 **Cause.** The content had the options only in `call_digest`. The webhook took every deletion of a terminating object for one without an effect, but the API server sets the finalizers `orphan` and `foregroundDeletion` from each.
 
