@@ -274,6 +274,9 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-312](v5-312-cancellation-ends-batch.md) | Closed | The cancellation of one call ended its whole batch |
 | [V5-313](v5-313-deletion-step-without-decision.md) | Closed | The webhook admitted the later steps of a deletion without a decision |
 | [V5-314](v5-314-large-claim-never-passes.md) | Closed | A large claim never passed, and used up its authorizations |
+| [V5-315](v5-315-read-ignores-gateway-scope.md) | Closed | A read-only tool ignored the gateway's own scope and revocation |
+| [V5-316](v5-316-rejected-write-answered-completed.md) | Closed | A write that the upstream server had rejected was answered as completed |
+| [V5-317](v5-317-team-approves-kubernetes-names-outside-scope.md) | Closed | A team approved a Kubernetes change that affects names outside its scope |
 
 ## The open bugs of release 0.3
 
