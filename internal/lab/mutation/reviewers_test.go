@@ -20,7 +20,7 @@ func init() {
 		},
 		mutant{
 			"a team overrides no rule of a policy",
-			[]patch{{"governance/reviewers.go", `if resolution.GetTeam() == "" ||`, "if true ||"}, {"governance/eligibility.go", "if !resolution.GetApproved() {", "if true {"}},
+			[]patch{{"governance/reviewers.go", `if resolution.GetTeam() == "" {`, "if true {"}, {"governance/eligibility.go", "if !resolution.GetApproved() {", "if true {"}},
 			ledgerPackage, "TestTeamOverridesNoRestrictionRuleOrRevocation", accepted,
 		},
 		mutant{
