@@ -41,7 +41,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [P1](p1-vote-precedes-its-rationale.md) | Open | a rationale is lost with its author's disk just after the vote |
 | [V4-5](v4-5-claim-without-result.md) | Closed | an interrupted `apply` left a claim without a result |
 | [V4-7](v4-7-null-variable.md) | Closed | A null variable counted as an unknown value |
-| [V4-17](v4-17-rewording.md) | Open | rewording gives a client 128 draws (open) |
+| [V4-17](v4-17-rewording.md) | Closed | rewording gave a client 128 draws |
 | [V4-6](v4-6-equal-replacements.md) | Closed | `apply` blocked the deletion in one of two equal replacements |
 | [V4-36](v4-36-member-of-local-value.md) | Open | A public value counted as a secret |
 | [V4-55](v4-55-wildcard-for-computed-id.md) | Open | Every restriction blocks another provider's resource that has a secret |

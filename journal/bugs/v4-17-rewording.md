@@ -1,11 +1,18 @@
-# V4-17: rewording gives a client 128 draws (open)
+# V4-17: rewording gave a client 128 draws
 
-A known issue of release 0.4. [The decision](../decisions/facts-that-validation-missed.md) has the limit of 128.
+A known issue of release 0.4, which a model found in a test of that release. [The decision](../decisions/facts-that-validation-missed.md) has the limit of 128.
 
-**Why the limit is not 3.** Under a policy that attests no content, the ledger cannot tell a rewording from another change of the same resource. Only the judges can, and their verdict is what is drawn again.
-A limit of 3 for each client and resource is one more counter. But it stops every harmless change of that resource for an hour after any three failures, and the resource can be reworded too unless it is attested.
-It also gains nothing alone: in a burst, an endorsed variant commits before the others have failed.
+**Cause.** Under a policy that attests no content, each rewording was another change with attempts of its own. The limit counted only failures, so a burst passed it.
 
-**What a fix needs.** A commit would have to wait until its earlier variants are decided. That needs an index of the pending variants, and delays every commit under such a policy by the slowest earlier one. This was reasoned, and not built.
+**Fix.** From version 5 on, one proposer's changes of one resource share `max_attempts_per_change`, under such a policy or a standing approval. A proposal holds an attempt from its admission on. A further one is not admitted while the attempts are held, and escalates without votes once they have failed.
 
-**Test.** `TestRewordingGivesNoDrawBeyondTheAttemptLimit`, an expected failure.
+**Test.** `TestRewordingGivesNoDrawBeyondTheAttemptLimit` requires the commit in version 4. Also `TestBurstOfVariantsGetsNoDrawBeyondTheAttemptLimit`, `TestCallersShareTheAttemptsOfTheirGateway` and `TestEscalationsOfVariantsAreThrottled`. The tests of the limit of 128 on one resource now run in version 4.
+
+**Cost.** Under such a policy, a client has three pending changes per resource, and after three failures its harmless changes of that resource need operators for an hour. Each proposal that takes votes costs a few more hashes, which was not measured.
+A policy that attests no resource still gives 128 draws across resources, and more in a burst. That is a rewording only if the executor ignores the resource, and then no restriction or conflict holds either.
+
+**Rejected designs and wrong guesses.**
+
+- We first thought that a commit must wait for its earlier variants. That still reveals the verdicts on a whole burst, so the client could submit the endorsed one after the cooldown.
+- Three attempts for all resources of a domain would stop a client's whole pipeline after any three failures, and decide a plan three changes at a time.
+- A refusal for a missing obligation calls no judge, so it was at first not counted. But a judge's rejection without an item has the same citation.

@@ -26,6 +26,8 @@ var (
 	ErrExpiryTooLate = errors.New("proposal expiry exceeds max_proposal_lifetime_ms")
 	// ErrTooManyPending is retryable.
 	ErrTooManyPending = errors.New("ingress has too many pending attempts")
+	// ErrTooManyVariants is retryable.
+	ErrTooManyVariants = errors.New("change must wait for an earlier proposal")
 	// ErrUnresponsive is retryable. Only CheckAdmission returns it.
 	ErrUnresponsive = errors.New("too few validators are responsive to decide a proposal")
 	// ErrStaleConfiguration is retryable: the ingress must prepare the attempt under the configuration in force.
@@ -221,6 +223,9 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	if err == nil && replaced == nil {
 		err = limit.checkIngress(l, ingress, p == nil)
 	}
+	if err == nil {
+		err = l.checkPendingVariants(p, l.current.findDomain(candidate.domain), ordered.Attempt)
+	}
 	if err != nil {
 		return err
 	}
@@ -273,7 +278,8 @@ func (l *Ledger) createProposal(candidate *candidate, ordered *BatchAttempt, pos
 	p := l.spareProposals.takeValue()
 	p.identity, p.signed, p.encodedSigned = candidate.identity, ordered.Attempt.GetSignedProposal(), ordered.encoded.SignedProposal
 	p.configuration, p.domain, p.firstPosition = l.current, l.current.findDomain(candidate.domain), position
-	if p.bypassReason = l.findBypassReason(p.domain); p.needsVotes() && !p.isObservation() && l.isAtAttemptLimit(p.changeID) {
+	if p.bypassReason = l.findBypassReason(p.domain); p.needsVotes() && !p.isObservation() &&
+		(l.isAtAttemptLimit(p.changeID) || l.hasUsedVariantAttempts(p.domain, p.signed.GetProposal(), mayHaveStandingApproval(ordered.Attempt))) {
 		l.limitAttempt(p, ordered.Attempt)
 	}
 	l.addProposal(p)

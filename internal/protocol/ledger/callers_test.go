@@ -50,14 +50,14 @@ func TestCallersAreThrottledSeparatelyUpToTheGatewayAllowance(t *testing.T) {
 	h.requireIgnored(0, h.newUncalibratedCall("new-agent", 0), ErrThrottled)
 }
 
-func startUnattestedGatewayHarness(t *testing.T) *harness {
-	return startHarness(t, newFixture(4, addGatewayRoles, editParameters(func(p *pb.Parameters) { p.CooldownMs = 60_000 }), func(source *pb.Genesis) {
+func startUnattestedGatewayHarness(t *testing.T, version uint32) *harness {
+	return startInVersion(t, newFixture(4, addGatewayRoles, editParameters(func(p *pb.Parameters) { p.CooldownMs = 60_000 }), func(source *pb.Genesis) {
 		for _, edited := range source.GetConfiguration().GetPolicies() {
 			for _, obligation := range edited.GetObligations() {
 				obligation.Predicate = "value.ok"
 			}
 		}
-	}))
+	}), version)
 }
 
 func (h *harness) newVariantCall(caller string, number int) *pb.Attempt {
@@ -83,7 +83,7 @@ func (h *harness) refuseVariants(caller string, variantCount int) {
 
 func TestVariantLimitOfOneCallerThrottlesNoOther(t *testing.T) {
 	for _, variantCount := range []int{maxVariantDraws, maxGatewayVariantDraws} {
-		h := startUnattestedGatewayHarness(t)
+		h := startUnattestedGatewayHarness(t, version4)
 		h.refuseVariants("looping", variantCount)
 		h.requireIgnored(0, h.newVariantCall("looping", -1), ErrThrottled)
 		require.NoError(t, h.ledger.CheckAdmission(h.newVariantCall("other", -1).GetSignedProposal(), signing.Digest{}))
@@ -91,7 +91,7 @@ func TestVariantLimitOfOneCallerThrottlesNoOther(t *testing.T) {
 }
 
 func TestCallersShareTheVariantLimitOfTheirGateway(t *testing.T) {
-	h := startUnattestedGatewayHarness(t)
+	h := startUnattestedGatewayHarness(t, version4)
 	for number := range 32 {
 		h.refuseVariants(fmt.Sprint("agent-", number), maxGatewayVariantDraws/32-1)
 	}

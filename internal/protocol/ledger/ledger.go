@@ -93,6 +93,8 @@ type ledgerState struct {
 	proposals     map[signing.Digest]*proposal
 	pending       map[signing.Digest]*proposal
 	drawsByChange map[signing.Digest]uint32
+	// drawsByVariant counts them under each result of listPendingVariantKeys.
+	drawsByVariant map[signing.Digest]int
 
 	attempts          map[signing.Digest]*Attempt
 	attemptsByIngress []uint32
@@ -167,6 +169,7 @@ func New(log *genesis.Log) *Ledger {
 		throttle:          restoreThrottle(nil),
 		proposals:         map[signing.Digest]*proposal{},
 		pending:           map[signing.Digest]*proposal{},
+		drawsByVariant:    map[signing.Digest]int{},
 		drawsByChange:     map[signing.Digest]uint32{},
 		attempts:          map[signing.Digest]*Attempt{},
 		attemptsByIngress: make([]uint32, len(log.Validators)),

@@ -177,6 +177,7 @@ func (l *Ledger) addProposal(p *proposal) {
 		p.votes.obligationCount = uint32(len(p.domain.Policy.Source.GetObligations()))
 		p.votes.byzantineCount = l.log.ByzantineCount
 		l.drawsByChange[p.changeID]++
+		l.countPendingVariant(p, 1)
 	}
 	if p.isCanary && p.needsVotes() {
 		p.canaryOrder.moveTo(&p.domain.canaries, p)
@@ -202,6 +203,7 @@ func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 		if l.drawsByChange[p.changeID]--; l.drawsByChange[p.changeID] == 0 {
 			delete(l.drawsByChange, p.changeID)
 		}
+		l.countPendingVariant(p, -1)
 	}
 	if isPenalized {
 		l.cooldown.exact.addDigest(p.changeID, l.getMonotonicTimeMs())

@@ -15,8 +15,10 @@ import (
 // maxVariantDraws is the number of failed draws in the cooldown from which no variant of that client is admitted or committed.
 const maxVariantDraws = 128
 
-// maxGatewayVariantDraws is maxVariantDraws for all callers of one gateway together, whose key can name any caller.
-const maxGatewayVariantDraws = 16 * maxVariantDraws
+// gatewayLimitFactor multiplies a limit for all callers of one gateway together, whose key can name any caller.
+const gatewayLimitFactor = 16
+
+const maxGatewayVariantDraws = gatewayLimitFactor * maxVariantDraws
 
 // variantLimit is the bound on the failed draws of a client, of a caller, or of all callers of a gateway.
 type variantLimit struct {
@@ -35,7 +37,11 @@ func listVariantLimits(source *pb.Proposal) []variantLimit {
 
 // hasVariants accepts a nil d. With hasStandingApproval, the attestor signs any content, so the content does not count as attested.
 func (l *Ledger) hasVariants(d *domain, hasStandingApproval bool) bool {
-	return l.getRules().LimitsVariants && d != nil && (!d.isResourceAttested || !d.isContentAttested || hasStandingApproval)
+	return l.getRules().LimitsVariants && d != nil && d.hasVariants(hasStandingApproval)
+}
+
+func (d *domain) hasVariants(hasStandingApproval bool) bool {
+	return !d.isResourceAttested || !d.isContentAttested || hasStandingApproval
 }
 
 func (v variantLimit) getKey(d *domain, source *pb.Proposal, hasStandingApproval bool) signing.Digest {
@@ -54,6 +60,7 @@ func (l *Ledger) countVariantDraw(p *proposal, hasStandingApproval bool) {
 	if !l.hasVariants(p.domain, hasStandingApproval) || p.isCanary || p.isAborted() {
 		return
 	}
+	l.countFailedVariant(p, hasStandingApproval)
 	for _, limit := range listVariantLimits(p.signed.GetProposal()) {
 		key := limit.getKey(p.domain, p.signed.GetProposal(), hasStandingApproval)
 		l.cooldown.exact.addDigest(key, l.getMonotonicTimeMs())

@@ -23,14 +23,21 @@ func TestRewordedChangesShareALimitUnlessTheirContentIsAttested(t *testing.T) {
 		"nothing":              {"value.ok", false, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := startHarness(t, newFixture(4, editParameters(func(p *pb.Parameters) { p.CooldownMs = 60_000 }), func(source *pb.Genesis) {
+			version := uint32(signing.ProtocolVersion)
+			if test.isLimited && test.isBound { // From version 5 on, one resource has fewer attempts.
+				version = version4
+			}
+			h := startInVersion(t, newFixture(4, editParameters(func(p *pb.Parameters) { p.CooldownMs = 60_000 }), func(source *pb.Genesis) {
 				for _, edited := range source.GetConfiguration().GetPolicies() {
 					for _, obligation := range edited.GetObligations() {
 						obligation.Predicate, obligation.BoundToResource = test.predicate, test.isBound && obligation.GetBoundToResource()
 					}
 				}
-			}))
+			}), version)
 			newVariant := func(resource string, number int) *pb.Attempt {
+				if test.isOtherResourceThrottled {
+					resource = fmt.Sprint(resource, number)
+				}
 				proposal := newProposal(fmt.Sprint(resource, number), resource)
 				proposal.Change.Content = strings.Replace(proposal.GetChange().GetContent(), "release", fmt.Sprint(number), 1)
 				return h.newAttempt(proposal, 60_000)

@@ -11,7 +11,13 @@ import (
 )
 
 func TestRewordedChangesUnderAStandingApprovalShareALimit(t *testing.T) {
-	h, number := startHarness(t, newFixture(4)), 0
+	requireStandingLimit(startInVersion(t, newFixture(4), version4), maxVariantDraws)
+	h := startHarness(t, newFixture(4))
+	requireStandingLimit(h, int(h.Log.Parameters.GetMaxAttemptsPerChange()))
+}
+
+func requireStandingLimit(h *harness, drawCount int) {
+	number := 0
 	queueVariant := func(resource string, vote *pb.Vote, dependsOn ...string) {
 		number++
 		proposal := newProposal(fmt.Sprint(number), resource)
@@ -22,7 +28,7 @@ func TestRewordedChangesUnderAStandingApprovalShareALimit(t *testing.T) {
 		h.queueEvidence(id)
 		h.queueVote(h.online, id, vote)
 	}
-	for range maxVariantDraws {
+	for range drawCount {
 		queueVariant("edge", newRejection("/0"), justification.StandingDependency)
 		h.requireDecision(h.executeBlock(0), refused, 0)
 	}

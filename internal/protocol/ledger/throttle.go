@@ -72,11 +72,13 @@ func (t *throttle) countUnjudged(name string) {
 func (l *Ledger) checkThrottle(source *pb.Proposal, matchDomain domainMatcher) error {
 	if name, isExhausted := l.throttle.findExhaustedCounter(source); isExhausted {
 		count := l.throttle.clients[name].unjudgedCount
-		if d, err := matchDomain(); err == nil && l.findBypassReason(d) != pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED {
+		d, err := matchDomain()
+		if err == nil && l.findBypassReason(d) != pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED {
 			return fmt.Errorf("%w: this change has no calibrated, active domain, like %d recent proposals of %q; that count halves every %d s",
 				ErrThrottled, count, name, activityHalfLifeMs/1000)
 		}
-		if !l.getRules().ThrottlesRefusals && l.cooldown.getCount(signing.HashChange(source.GetChange())) > 0 {
+		hasFailedVariants := err == nil && (l.hasUsedVariantAttempts(d, source, true) || l.hasUsedVariantAttempts(d, source, false))
+		if hasFailedVariants || !l.getRules().ThrottlesRefusals && l.cooldown.getCount(signing.HashChange(source.GetChange())) > 0 {
 			return fmt.Errorf("%w: this change is in its cooldown, and %d recent proposals of %q escalated whatever the votes; that count halves every %d s",
 				ErrThrottled, count, name, activityHalfLifeMs/1000)
 		}

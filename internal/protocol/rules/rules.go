@@ -98,6 +98,8 @@ type Rules struct {
 	ThrottlesRefusals bool
 	// LimitsVariants bounds a client's failed draws on the changes that it can reword without an attestor.
 	LimitsVariants bool
+	// SharesAttemptsOfVariants gives those changes of one client max_attempts_per_change draws together, pending ones included.
+	SharesAttemptsOfVariants bool
 
 	// ExcludesOnlyByCanaries keeps labels out of the exclusion test, because their entries lack the votes that came after the decision.
 	ExcludesOnlyByCanaries bool
@@ -183,6 +185,8 @@ func buildRules(version int) Rules {
 		DetectsOmissions:  version >= 4,
 		ThrottlesRefusals: version < 4,
 		LimitsVariants:    version >= 4,
+
+		SharesAttemptsOfVariants: version >= 5,
 
 		ExcludesOnlyByCanaries: version >= 5,
 		TestsEveryLineage:      version >= 5,

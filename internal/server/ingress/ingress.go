@@ -186,7 +186,7 @@ func (in *Ingress) handleLedgerError(admitted *admission, err error) {
 		in.failAdmission(admitted, fmt.Errorf("%w: %w", ErrExpired, err))
 	case errors.Is(err, ErrThrottled):
 		in.failAdmission(admitted, err)
-	case errors.Is(err, ledger.ErrTooManyPending), errors.Is(err, ledger.ErrStaleConfiguration):
+	case errors.Is(err, ledger.ErrTooManyPending), errors.Is(err, ledger.ErrTooManyVariants), errors.Is(err, ledger.ErrStaleConfiguration):
 		in.failAdmission(admitted, fmt.Errorf("%w: %w", ErrOverloaded, err))
 	default:
 		in.failAdmission(admitted, fmt.Errorf("%w: %w", ErrUnavailable, err))
