@@ -41,6 +41,8 @@ type Case struct {
 	passedInputs []predicateInput
 	// datedRecords holds the results of listDatedRecords, by the index of the obligation.
 	datedRecords [][]datedRecord
+	// hasRecordCost is set once checkRecordCost has computed exceedsRecordCost.
+	hasRecordCost, exceedsRecordCost bool
 	// inapplicable holds the names of the obligations whose conditions are false, once evaluateConditions has run.
 	inapplicable       []string
 	evaluateConditions sync.Once

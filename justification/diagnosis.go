@@ -57,6 +57,9 @@ func ListFaults(c *Case, citation *pb.Citation) (faults []error) {
 			return []error{err}
 		}
 	}
+	if err := c.lockAndCheckRecordCost(); err != nil && len(obligation.GetAttestors()) > 0 {
+		return []error{err}
+	}
 	terms, err := splitObligation(c, obligation)
 	if err != nil {
 		return []error{err}

@@ -107,6 +107,9 @@ func (c *Case) checkLatest(key citationKey, value gjson.Result) error {
 	if obligation.GetLatestBy() == "" {
 		return nil
 	}
+	if err := c.checkRecordCost(); err != nil {
+		return err
+	}
 	records, cited := c.listDatedRecords(key.obligation), newDatedRecord(value, c.Bundle.Manifest.GetItems()[key.item-1], obligation.GetLatestBy())
 	if len(records) > MaxRecords {
 		return fmt.Errorf("the evidence has more than %d records of kind %q; attest only the relevant records", MaxRecords, obligation.GetItemKind())

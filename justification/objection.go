@@ -14,6 +14,9 @@ import (
 // CompleteRejection returns the citations of a rejection that passes CheckVote, with those of the items that contradict an obligation.
 // The ledger so learns of every denial, hold or failed test, whichever of them the judge has named. It does not modify citations.
 func CompleteRejection(c *Case, citations []*pb.Citation) []*pb.Citation {
+	if c.lockAndCheckRecordCost() != nil { // The proposer could as well have omitted the evidence.
+		return citations
+	}
 	var completed, objections []*pb.Citation
 	for index := range c.Policy.predicates {
 		objections = append(objections, c.listObjections(uint32(index+1))...)
@@ -63,7 +66,7 @@ func (c *Case) classifyCitation(citation *pb.Citation) (related, unrelated []uin
 	defer c.mutex.Unlock()
 	item := c.Bundle.Manifest.GetItems()[citation.GetItem()-1]
 	for index, obligation := range c.Policy.Source.GetObligations() {
-		if item.GetKind() != obligation.GetItemKind() || !slices.Contains(obligation.GetAttestors(), item.GetAttestation().GetAttestor()) {
+		if !isAttestedFor(obligation, item) {
 			continue
 		}
 		number, isUnrelated := uint32(index+1), false

@@ -40,9 +40,13 @@ func (p *Policy) CheckRecordCounts(b *bundle.Bundle) error {
 	return nil
 }
 
+func isAttestedFor(obligation *pb.Obligation, item *pb.Item) bool {
+	return item.GetKind() == obligation.GetItemKind() && slices.Contains(obligation.GetAttestors(), item.GetAttestation().GetAttestor())
+}
+
 func sumRecordCounts(b *bundle.Bundle, obligation *pb.Obligation, getCount func(content []byte) int) (recordCount int) {
 	for index, item := range b.Manifest.GetItems() {
-		if item.GetKind() == obligation.GetItemKind() && slices.Contains(obligation.GetAttestors(), item.GetAttestation().GetAttestor()) {
+		if isAttestedFor(obligation, item) {
 			recordCount += getCount(TrimByteOrderMark(b.Contents[index]))
 		}
 	}

@@ -86,6 +86,9 @@ func (c *Case) findCitation(number uint32, issuedAfterMs int64) (*pb.Citation, e
 	}
 	passes := unattestedPasses
 	if len(obligation.GetAttestors()) > 0 && !c.IsDecided {
+		if err := c.lockAndCheckRecordCost(); err != nil {
+			return nil, err
+		}
 		passes = attestedPasses
 	}
 	var firstErr error

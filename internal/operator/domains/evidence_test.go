@@ -417,3 +417,14 @@ func TestOtherNotationOfAForbiddenRuleIsRefused(t *testing.T) {
 	}
 	proposeRule(strings.Replace(formatRule("10.0.0.0/8", 22, 22), `"reason"`, `"priority":1,"reason"`, 1)).assertUnmet(t, noDomain)
 }
+
+func TestMostBackupRecordsStayWithinTheTotalCost(t *testing.T) {
+	records := make([]string, justification.MaxRecords)
+	for number := range records {
+		records[number] = formatBackup(fmt.Sprintf(`"s3://vault-eu-west-1/orders/snapshots/%d"`, number%8))
+	}
+	const resource = "s3://production-data/orders"
+	p := proposeDeletion(resource, "")
+	p.records[domains.KindBackup] = strings.ReplaceAll(strings.Join(records, "\n"), `"r"`, formatJSON(resource))
+	p.assertUnmet(t, supported)
+}
