@@ -87,6 +87,9 @@ func (s State) FindRestrictionFunc(resources []string, isAction func(string) boo
 	}
 	for _, record := range s.Restrictions {
 		pattern, actions := s.listSpellings(record.GetRestriction().GetResource()), record.GetRestriction().GetActions()
+		if !pattern.IsPlain() && mayLeaveScope(record.GetRestriction()) { // It was placed before version 5.
+			pattern.Normalized, pattern.Alias = pattern.Literal, pattern.Literal
+		}
 		for _, target := range targets {
 			coversAction := func(action string) bool {
 				return isAction(action) || isAction(ActionUnmapped) && (!target.isGrant || action == actionGrant) ||
@@ -105,6 +108,11 @@ func (s State) listSpellings(name string) bundle.Spellings {
 		return bundle.Spellings{Literal: name, Normalized: name, Alias: name}
 	}
 	return bundle.ListSpellings(name)
+}
+
+// mayLeaveScope reports whether the pattern of an attestor has a parent segment. Only its literal text is compared with the attestor's scope.
+func mayLeaveScope(restriction *pb.Restriction) bool {
+	return restriction.GetAttestor() != "" && genesis.MayLeavePrefix(strings.ReplaceAll(restriction.GetResource(), ":", "/"))
 }
 
 // coversAnySpelling does not compare two aliases, which are equal for some distinct secrets.
@@ -140,6 +148,9 @@ func (s State) checkUnrestricted(resolution *pb.Resolution) error {
 func (s State) placeRestriction(restriction *pb.Restriction, entryIndex uint64, ledgerTimeMs int64) (State, error) {
 	if submitByMs := restriction.GetSubmitByMs(); submitByMs <= ledgerTimeMs || submitByMs-ledgerTimeMs > maxRestrictionDelayMs+restrictionClockToleranceMs {
 		return s, fmt.Errorf("restriction must be submitted by %s, expected a time within 7 days after ledger time %s", formatTime(submitByMs), formatTime(ledgerTimeMs))
+	}
+	if !s.ComparesLiteralNames && mayLeaveScope(restriction) {
+		return s, fmt.Errorf("resource %q is outside the restriction scope of attestor %q, because it has \"..\" as a path segment", restriction.GetResource(), restriction.GetAttestor())
 	}
 	var placedCount int
 	for _, record := range s.Restrictions {

@@ -202,3 +202,17 @@ func TestWithdrawalRevokesOneAuthorizationAndFeedsNoDriftTest(t *testing.T) {
 	h.applyAction(h.draftWithdrawal(approval))
 	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_WITHDRAWN, proposerName, approval)
 }
+
+func TestParentSegmentLetsNoAttestorLeaveItsScope(t *testing.T) {
+	const prefix = "arn:aws:rds:eu-west-1:1:db"
+	for scope, pattern := range map[string]string{"bucket/*": "bucket/../*", prefix + ":orders:*": prefix + ":orders:..:*"} {
+		h := newClaimHarnessInVersion(t, version4)
+		h.registerAttestor("legal", scope)
+		h.applyAction(h.signAsAttestor(h.buildRestriction("legal", pattern), "legal"))
+		h.blockVersion = signing.ProtocolVersion
+		h.commitDependent(prefix + ":users")
+		h.requireRejected(h.signAsAttestor(h.buildRestriction("legal", pattern), "legal"), "outside the restriction scope")
+		h.placeRestriction(pattern) // Operators have no scope.
+		h.decideWithEvidence(escalated, newEndorsement(""), prefix+":users")
+	}
+}

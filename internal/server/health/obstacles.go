@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -33,7 +34,9 @@ func (a assessor) findObstacle(domain *genesis.Domain) (cause, nextStep string) 
 // findFreeze returns a restriction that covers the action on every resource, or nil.
 func (a assessor) findFreeze(action string) *pb.RestrictionRecord {
 	state := a.state
-	state.Restrictions = slices.DeleteFunc(slices.Clone(state.Restrictions), func(record *pb.RestrictionRecord) bool { return record.GetRestriction().GetResource() != "*" })
+	state.Restrictions = slices.DeleteFunc(slices.Clone(state.Restrictions), func(record *pb.RestrictionRecord) bool {
+		return bundle.ListSpellings(record.GetRestriction().GetResource()).Normalized != "*"
+	})
 	return state.FindRestriction(&pb.Change{Action: action, Resource: "any"})
 }
 

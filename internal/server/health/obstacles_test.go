@@ -30,6 +30,7 @@ func TestRestrictionOfAllChangesBlocksItsDomain(t *testing.T) {
 	}
 	requireFirewallState(t, restrict("*"), nil, DomainBlocked, "restriction of entry 7")
 	requireFirewallState(t, restrict("*", log.FindDomain("firewall").Policy.Source.GetActions()...), nil, DomainBlocked, "restriction of entry 7")
+	requireFirewallState(t, restrict("bucket/../*"), nil, DomainBlocked, "restriction of entry 7")
 	requireFirewallState(t, restrict("*", "data.delete"), nil, DomainActive, "")
 	requireFirewallState(t, restrict("a*"), nil, DomainActive, "")
 }
