@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -52,4 +53,19 @@ func checkWaiverReceipts(t *testing.T, useEntries func(*testing.T, *builder, map
 			useEntries(t, b, entries)
 		})
 	}
+}
+
+func TestReceiptOfAnUpgradedLogNeedsItsSignedWaiver(t *testing.T) {
+	t.Parallel()
+	fixture := genesistest.New(32, signing.Ed25519Verifier{}, func(source *pb.Genesis) { source.ProvesWaivers = false })
+	b := newBuilder(t, fixture, workload.Valid)
+	lineage := fixture.Log.FindDomain(b.labelled.Domain).Rule.Lineages[7]
+	b.setVotes(lineage.Members, nil)
+	entry := b.buildEntry()
+	entry.Decision.WaivedLineage = lineage.Name
+	var violation error
+	if _, err := New(fixture.Log).VerifyCertificate(b.certifyEntry(entry)); err == nil {
+		violation = errors.New("a receipt with an unsigned waiver verifies")
+	}
+	knownbug.ExpectFailure(t, "L31", violation, "unsigned waiver verifies")
 }

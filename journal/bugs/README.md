@@ -50,6 +50,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V4-50](v4-50-votes-differ-from-sample.md) | Closed | `apply --votes` accepted a file that differed from the logged sample |
 | [V4-51](v4-51-report-counts-other-labels.md) | Closed | the report counted labels that a calibration leaves out |
 | [V4-54](v4-54-observed-call-executed-again.md) | Closed | An observed call was executed again |
+| [V4-56](v4-56-summed-predicate-cost.md) | Closed | the summed cost of a bundle's predicates had no bound |
 | [V4-60](v4-60-second-history-is-not-reported.md) | Closed | a proven second history kept committing |
 | [V4-62](v4-62-unrelated-suspension.md) | Closed | a denial named an unrelated suspension |
 | [V4-63](v4-63-claim-test-timeout.md) | Closed | A test of archived claims reached its time limit |
@@ -269,6 +270,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-272](v5-272-format-refuses-caught-up-data.md) | Closed | `format --from-data` refused a validator that had regained the whole log |
 | [V5-273](v5-273-owner-approves-own-grant.md) | Closed | An owner's approval covered a grant to herself |
 | [V5-274](v5-274-overload-test-depends-on-seed.md) | Open | a simulator test of slow evidence depended on its seed |
+| [V5-290](v5-290-attestor-restricts-outside-scope.md) | Closed | an attestor placed a restriction outside its scope |
 | [V5-310](v5-310-call-forwarded-after-its-wait.md) | Closed | A paused gateway forwarded calls after their wait |
 | [V5-311](v5-311-propagation-policy.md) | Closed | A deletion's propagation policy could change without a decision |
 | [V5-312](v5-312-cancellation-ends-batch.md) | Closed | The cancellation of one call ended its whole batch |

@@ -22,7 +22,10 @@ The entry had only the lineage's name.
 ## What stays
 
 In a log that began before version 5, `declog verify` accepts the forged receipt, although no gate does. It has the same form as a true receipt of release 0.4, which must still verify.
-No receipt shows that operators had not ended a waiver early.
+No receipt shows that operators had not ended a waiver early. `TestReceiptOfAnUpgradedLogNeedsItsSignedWaiver` is expected to fail.
+
+**A failed attempt.** We made `declog verify` and `cli.js` refuse such a receipt without a flag. The saved clusters of releases 0.3 and 0.4 each have a true receipt with a waived lineage, which that refuses too, so we removed it.
+A verifier has only genesis and the receipt, and the forger chooses all of the latter. So in such a log it accepts both or neither.
 
 ## Tests
 

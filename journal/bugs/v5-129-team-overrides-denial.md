@@ -10,12 +10,18 @@ Found by a model that tested calibration and reviewers.
 
 **Test.** The case "denied by the operators" of `TestTeamApprovesOnlyWhatTheEntryProvesEligible`, and `TestNoSpellingOfAParentSegmentIsInAScope`.
 
-**Cost.** One more key in the snapshot for each denial. The ledger knows no denial from before the upgrade, and a reworded change is another change; a restriction covers both. `TestTeamOverridesNoDenialFromBeforeVersion5` is expected to fail. `review` learns of a denial only when the ledger refuses the approval.
+**Cost.** One more key in the snapshot for each denial. `review` learns of a denial only when the ledger refuses the approval.
 
 **An attestor that was revoked before the upgrade.** The ledger has no record of those revocations. It now marks the configuration in force at the upgrade, and a team can only deny an escalation of an earlier one (`TestTeamApprovesNoEscalationOfAConfigurationThatEndedBeforeVersion5`). Operators can still approve it. A model that tested this found that a direct upgrade from version 3 left no mark, which it now does.
-The mark is set at the end of the first block of version 5, so a configuration change in that very block counts as earlier, and teams can then only deny the older escalations. That errs on the safe side, but is a needless refusal. `TestVersion3RefusesTeamsAndDropsTheTeamOfAResolution` failed on it, and now has an empty block first.
+The mark was set at the end of the first block of version 5, so a configuration change in that very block counted as earlier, and teams could then only deny the older escalations. It now precedes the block's actions. `TestVersion3RefusesTeamsAndDropsTheTeamOfAResolution` fails without that; an empty block had hidden it there.
 
-**What stays open.** The state of version 4 has one key for a resolution, whether it approved or denied, and none for its change. Failing closed would end all approvals by teams for 90 days in every log that had a resolution.
-Keying a denial by its resource would stop a reworded copy, and with it every team approval on that resource for 90 days. The ledger cannot tell a rewording from another change.
+**Reworded copies.** The ledger cannot tell a rewording from another change. So a denial now binds the teams for its action on every spelling of its resource (the case "rewording of a denied change"). For 90 days, only operators can approve such changes, also harmless ones. Leaving only `reason` out of the digest would not stop a copy with another duration.
+
+**Denials from before the upgrade.** The state of version 4 has one key for a resolution, whether it approved or denied, and none for its change. The validator that takes a team's approval now searches the entries from before the upgrade for a denial of that action on that resource, and answers `unavailable` if it cannot.
+The script `calibration/team-overrides-denial-of-release-4` shows it. No Go test covers that search, because none can write a denial in a block of version 4 through the API.
+
+**What stays open.** A lying validator can skip the search, and the search knows one spelling of the resource (`TestTeamOverridesNoDenialFromBeforeVersion5`, an expected failure).
+Failing closed in the ledger would end all approvals by teams for 90 days in every log that had a resolution. Ending that state when operators register a team again was rejected, because they would do that without knowing what they waive.
+A complete fix needs the old denials in the state, by the reports of more than `f` validators. It was not built.
 
 **A failed attempt.** We let `review` and `resolve --team` search the log for the operators' denials. A reviewer's key may not search, so no team could approve anything, and we removed it.

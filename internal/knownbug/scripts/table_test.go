@@ -28,5 +28,4 @@ var knownScripts = []knownScript{
 	{"L18", "api/one-validator-stores-secret-of-javascript-client", slow},
 	{"V5-116", "scale/restarted-validator-waits-for-dead-peers", racy},
 	{"V5-116", "scale/silent-peers-delay-snapshot-after-heal", racy},
-	{"V5-129", "calibration/team-overrides-denial-of-release-4", slow},
 }

@@ -78,7 +78,7 @@ func (r Recalibration) RederiveProfiles(votes *Votes) ([]Recalibrated, error) {
 			if err != nil {
 				return Recalibrated{}, err
 			}
-			if policy.MayCountMissingVotes(previous) { // They may have raised the reserve, and the new profile would not show that.
+			if policy.MayCountMissingVotes(previous, r.Before.Genesis.GetConfiguration()) { // They may have raised the reserve, and the new profile would not show that.
 				measured, err := inherited.calibrateDomain(domain, domainVotes)
 				if err != nil {
 					return Recalibrated{}, err

@@ -49,9 +49,6 @@ func (l *Ledger) trackInheritedResult(result *pb.Claim, timeMs int64) {
 func (l *Ledger) upgradeConflicts() {
 	a, c, windowMs := &l.authorizations, &l.conflicts, l.log.Parameters.GetExecutionWindowMs()
 	a.FirstVersion5Index, a.FirstVersion5Height = new(l.getFirstIndexOfBlock()), l.header.GetHeight()
-	if l.log.Sequence > 0 {
-		l.resolutions.addDigest(hashUpgradeSequence(l.log.Sequence), l.timeMs)
-	}
 	if a.FirstFootprintIndex == nil || a.GetFirstFootprintIndex() == a.GetFirstVersion5Index() {
 		return
 	}
@@ -78,6 +75,14 @@ func (l *Ledger) GetFirstVersion4Height() uint64 { return l.authorizations.GetFi
 
 // GetFirstVersion5Height returns the height of the first block of version 5, or 0.
 func (l *Ledger) GetFirstVersion5Height() uint64 { return l.authorizations.GetFirstVersion5Height() }
+
+// GetEndIndexBeforeVersion5 returns the number of entries that blocks of earlier versions have made.
+func (l *Ledger) GetEndIndexBeforeVersion5() uint64 {
+	if index := l.authorizations.FirstVersion5Index; index != nil {
+		return *index
+	}
+	return l.frontier.End()
+}
 
 // expireInherited treats the inherited claims without a result as applied.
 func (l *Ledger) expireInherited() {

@@ -16,18 +16,28 @@ import (
 // ErrTeamCanOnlyDeny rejects a team's approval for an earlier entry, so that no retry can succeed.
 var ErrTeamCanOnlyDeny = errors.New("a team can only deny escalation")
 
-// hashDeniedChange returns the key in l.resolutions that stands for the operators' denial of a change.
-func hashDeniedChange(resolution *pb.Resolution) signing.Digest {
-	changeID := signing.HashChange(resolution.GetProposal().GetChange())
-	return signing.Hash("denied-change", changeID[:])
+// hashDenial returns the key in l.resolutions that stands for the operators' denial of the change's action on one spelling of its resource.
+// The ledger cannot tell a reworded content from another change.
+func hashDenial(change *pb.Change, resourceKey conflictKey) signing.Digest {
+	return signing.Hash("denied-change", []byte(change.GetAction()), resourceKey[:])
 }
 
-// recordOperatorDenial keeps the teams from approving the same change for governance.ResolutionWindowMs.
+// recordOperatorDenial keeps the teams from approving the same action on the same resource for governance.ResolutionWindowMs.
 func (l *Ledger) recordOperatorDenial(signed *pb.SignedAction) {
 	resolution := signed.GetAction().GetResolution()
-	if resolution != nil && !resolution.GetApproved() && resolution.GetTeam() == "" && l.getRules().RequiresEligibleApprovals {
-		l.resolutions.addDigest(hashDeniedChange(resolution), l.getAnswerTimeMs(signed))
+	if resolution == nil || resolution.GetApproved() || resolution.GetTeam() != "" || !l.getRules().RequiresEligibleApprovals {
+		return
 	}
+	change := resolution.GetProposal().GetChange()
+	recorded, _ := listResourceKeys(change.GetResource(), l.getRules())
+	for _, key := range recorded {
+		l.resolutions.addDigest(hashDenial(change, key), l.getAnswerTimeMs(signed))
+	}
+}
+
+func (l *Ledger) hasOperatorDenial(change *pb.Change) bool {
+	_, searched := listResourceKeys(change.GetResource(), l.getRules())
+	return slices.ContainsFunc(searched, func(key conflictKey) bool { return l.resolutions.getCount(hashDenial(change, key)) > 0 })
 }
 
 // hashAttestorLoss returns the key in l.resolutions that stands for the loss of an attestor of the domain in the configuration with this sequence.
@@ -39,6 +49,13 @@ func hashAttestorLoss(domain string, sequence uint64) signing.Digest {
 // The ledger does not know which attestors it or an earlier one has revoked.
 func hashUpgradeSequence(sequence uint64) signing.Digest {
 	return signing.Hash("upgrade-sequence", binary.BigEndian.AppendUint64(nil, sequence))
+}
+
+// markUpgradeSequence precedes the actions of a block, which may change the configuration.
+func (l *Ledger) markUpgradeSequence() {
+	if l.getRules().RequiresEligibleApprovals && l.authorizations.FirstVersion5Index == nil && l.log.Sequence > 0 {
+		l.resolutions.addDigest(hashUpgradeSequence(l.log.Sequence), l.timeMs)
+	}
 }
 
 // recordAttestorLosses keeps the teams from approving the earlier escalations whose evidence a key that next revokes may have signed.
@@ -54,14 +71,14 @@ func (l *Ledger) recordAttestorLosses(next *genesis.Log) {
 func (l *Ledger) checkTeamResolution(signed *pb.SignedAction) error {
 	resolution, escalation := signed.GetAction().GetResolution(), signed.GetReceipt().GetEntry()
 	if resolution.GetTeam() != "" && resolution.GetApproved() {
-		if l.resolutions.getCount(hashDeniedChange(resolution)) > 0 {
-			return fmt.Errorf("%w %d: the operators have denied the same change", ErrTeamCanOnlyDeny, resolution.GetEscalationIndex())
+		if l.hasOperatorDenial(resolution.GetProposal().GetChange()) {
+			return fmt.Errorf("%w %d: the operators have denied the same action on this resource", ErrTeamCanOnlyDeny, resolution.GetEscalationIndex())
 		}
 		for sequence := escalation.GetConfiguration().GetSequence() + 1; sequence <= l.log.Sequence; sequence++ {
 			if l.resolutions.getCount(hashAttestorLoss(escalation.GetDecision().GetDomain(), sequence)) > 0 {
 				return fmt.Errorf("%w %d: configuration %d has revoked the key of an attestor of its policy", ErrTeamCanOnlyDeny, resolution.GetEscalationIndex(), sequence)
 			}
-			if l.authorizations.FirstVersion5Index == nil || l.resolutions.getCount(hashUpgradeSequence(sequence)) > 0 {
+			if l.resolutions.getCount(hashUpgradeSequence(sequence)) > 0 {
 				return fmt.Errorf("%w %d: its configuration ended before the upgrade to release 0.5, and an attestor's key may have been revoked; "+
 					"the operators can approve it, or its client can submit it again", ErrTeamCanOnlyDeny, resolution.GetEscalationIndex())
 			}

@@ -248,7 +248,6 @@ func TestVersion3RefusesTeamsAndDropsTheTeamOfAResolution(t *testing.T) {
 	h.queueAction(1, extended)
 	requireEqual(t, "team of the operators' resolution", h.executeBlock(0).Entries[0].Entry.GetGovernance().GetAction().GetResolution().GetTeam(), "")
 	h.blockVersion = signing.ProtocolVersion
-	h.executeBlock(0) // A change in the first block of version 5 counts as one before the upgrade.
 	h.applyAction(h.draftChange(newTeam("pay")))
 	h.applyAction(h.draftReview(second, true, "pay", "pay-0"))
 }
@@ -326,6 +325,14 @@ func TestTeamApprovesOnlyWhatTheEntryProvesEligible(t *testing.T) {
 			h.applyAction(h.draftResolution(h.escalateChange("pay/a"), false))
 			return h.escalateChange("pay/a")
 		}},
+		"rewording of a denied change": {"the operators have denied", func(h *harness) uint64 {
+			h.applyAction(h.draftResolution(h.escalateChange("pay/a"), false))
+			return h.escalateChange("pay/a/", func(proposal *pb.Proposal) { proposal.Change.Content = `{"reason":"again"}` })
+		}},
+		"denial of another resource": {"", func(h *harness) uint64 {
+			h.applyAction(h.draftResolution(h.escalateChange("pay/b"), false))
+			return h.escalateChange("pay/a")
+		}},
 		"denied by a team": {"", func(h *harness) uint64 {
 			h.applyAction(h.draftReview(h.escalateChange("pay/a"), false, "pay", "pay-1"))
 			return h.escalateChange("pay/a")
@@ -358,6 +365,7 @@ func TestNoSpellingOfAParentSegmentIsInAScope(t *testing.T) {
 	}
 }
 
+// An honest ingress refuses this approval.
 func TestTeamOverridesNoDenialFromBeforeVersion5(t *testing.T) {
 	h := newClaimHarnessInVersion(t, version4)
 	h.applyAction(h.draftChange(newTeam("pay")))

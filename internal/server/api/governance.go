@@ -89,6 +89,9 @@ func (s *service) SubmitAction(ctx context.Context, request *pb.SubmitActionRequ
 	if err == nil {
 		err = checkConversion(ctx, backend, action, request)
 	}
+	if err == nil && action.DecidedIndex == nil {
+		err = s.checkInheritedDenials(ctx, backend, request.GetSignedAction().GetAction().GetResolution())
+	}
 	var index uint64
 	if err == nil {
 		index, err = callOnLoop(ctx, backend, func(done func(uint64, error)) { backend.Replica.GetActionSubmitter().SubmitAction(action, done) })
@@ -127,7 +130,10 @@ func (s *service) findArchivedAction(ctx context.Context, action *pb.Action, ref
 		// No query selects the withdrawal of one entry, so only the ledger's rejection justifies reading all later ones.
 		firstIndex, query = withdrawal.GetEntryIndex(), &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_WITHDRAWN}
 	}
-	switch entry, err := backend.searchActionKey(ctx, signing.HashActionKey(action), query, firstIndex, getLogSize(view)); {
+	hasKey := func(entry *pb.Entry) bool {
+		return signing.HashActionKey(entry.GetGovernance().GetAction()) == signing.HashActionKey(action)
+	}
+	switch entry, err := backend.searchEntry(ctx, query, firstIndex, getLogSize(view), hasKey); {
 	case err != nil:
 		return 0, newError(connect.CodeUnavailable, "the search for an entry of action %s failed (%s); if it has none, %s", actionID, err.Error(), refusal.Error())
 	case entry == nil:
@@ -139,8 +145,8 @@ func (s *service) findArchivedAction(ctx context.Context, action *pb.Action, ref
 	}
 }
 
-// searchActionKey returns the first match of query whose action has the key keyID, or nil. It fails after actionSearchTime.
-func (b *Backend) searchActionKey(ctx context.Context, keyID signing.Digest, query *pb.SearchQuery, firstIndex, endIndex uint64) (*pb.Entry, error) {
+// searchEntry returns the first match of query that satisfies isSelected, or nil. It fails after actionSearchTime.
+func (b *Backend) searchEntry(ctx context.Context, query *pb.SearchQuery, firstIndex, endIndex uint64, isSelected func(*pb.Entry) bool) (*pb.Entry, error) {
 	for deadline := time.Now().Add(actionSearchTime); firstIndex < endIndex; {
 		if time.Now().After(deadline) {
 			return nil, fmt.Errorf("it reached index %d in %v", firstIndex, actionSearchTime)
@@ -151,7 +157,7 @@ func (b *Backend) searchActionKey(ctx context.Context, keyID signing.Digest, que
 		}
 		if firstIndex = result.NextIndex; len(result.Indexes) > 0 {
 			entry, err := b.readEntry(ctx, result.Indexes[0])
-			if err != nil || signing.HashActionKey(entry.GetGovernance().GetAction()) == keyID {
+			if err != nil || isSelected(entry) {
 				return entry, err
 			}
 		}

@@ -70,7 +70,7 @@ func (a assessor) assessDomain(source *genesis.Domain) Domain {
 	if rule := source.Rule; rule != nil {
 		domain.Threshold, domain.TotalWeight, domain.ProfileExpiresAtMs = rule.Threshold, rule.TotalWeight, rule.Profile.GetExpiresAtMs()
 		domain.usable, domain.Margin = usable, rule.GetMargin(usable)
-		domain.ZeroMinimumLineages, domain.mayCountMissingVotes = rule.ListZeroMinimums(), policy.MayCountMissingVotes(rule.Profile)
+		domain.ZeroMinimumLineages, domain.mayCountMissingVotes = rule.ListZeroMinimums(), policy.MayCountMissingVotes(rule.Profile, a.state.Log.Genesis.GetConfiguration())
 		for index, lineage := range rule.Lineages {
 			minimum := rule.GetMinimum(index)
 			if minimum > rule.GetMaxMinimum(lineage.Members) {

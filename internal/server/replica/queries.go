@@ -50,3 +50,8 @@ func (r *Replica) IsAvailable(proposalID signing.Digest) bool {
 func (r *Replica) RetrieveBundle(entry *pb.Entry, done func(*bundle.Bundle, error)) {
 	r.retriever.retrieveBundle(entry, done)
 }
+
+// GetEndIndexBeforeVersion5 is that of the speculative ledger. It must be called on the loop.
+func (r *Replica) GetEndIndexBeforeVersion5() uint64 {
+	return r.speculative.GetEndIndexBeforeVersion5()
+}
