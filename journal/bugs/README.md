@@ -271,6 +271,8 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-273](v5-273-owner-approves-own-grant.md) | Closed | An owner's approval covered a grant to herself |
 | [V5-274](v5-274-overload-test-depends-on-seed.md) | Open | a simulator test of slow evidence depended on its seed |
 | [V5-290](v5-290-attestor-restricts-outside-scope.md) | Closed | an attestor placed a restriction outside its scope |
+| [V5-291](v5-291-waiver-skips-pending-proposals.md) | Closed | after a change of the operators, a waiver left pending proposals without a decision |
+| [V5-292](v5-292-upgrade-under-fast-clocks.md) | Closed | an upgrade after fast clocks made the gate deny all dependent evidence |
 | [V5-310](v5-310-call-forwarded-after-its-wait.md) | Closed | A paused gateway forwarded calls after their wait |
 | [V5-311](v5-311-propagation-policy.md) | Closed | A deletion's propagation policy could change without a decision |
 | [V5-312](v5-312-cancellation-ends-batch.md) | Closed | The cancellation of one call ended its whole batch |

@@ -141,6 +141,7 @@ func (l *Ledger) correctTime(targetMs int64) {
 	if l.getRules().TracksCorrections {
 		h.startErrorMs += max(l.getMinTimeMs()-targetMs, 0)
 	}
+	l.correctUpgradeDate(targetMs)
 	h.jumpedMs, l.timeMs = h.jumpedMs-distanceMs, targetMs
 	l.holdDates()
 	l.countedTimestampMs = min(l.countedTimestampMs, targetMs-maxClockStepMs)

@@ -70,6 +70,15 @@ func (l *Ledger) upgradeConflicts() {
 	}
 }
 
+// correctUpgradeDate precedes a correction of ledger time. The upgrade is dated by the validators' clocks at the upgrade.
+// If ledger time has not advanced since, it still stems from the clocks of the earlier release, and targetMs is that date.
+func (l *Ledger) correctUpgradeDate(targetMs int64) {
+	a := &l.authorizations
+	if a.FirstVersion5Index != nil && a.Inherited.GetAppliedAtMs() == l.timeMs && l.getMonotonicTimeMs() > a.Inherited.GetOpenUntilMs() {
+		a.Inherited.AppliedAtMs = targetMs
+	}
+}
+
 // GetFirstVersion4Height returns the height of the first block of version 4, or 0.
 func (l *Ledger) GetFirstVersion4Height() uint64 { return l.authorizations.GetFirstVersion4Height() }
 

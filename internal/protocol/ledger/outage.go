@@ -53,10 +53,14 @@ func (l *Ledger) hasOperatorsWaiver() bool {
 		slices.ContainsFunc(l.log.Validators, func(v *pb.Validator) bool { return v.GetLineage() == l.outage.waiver.GetLineage() }))
 }
 
-func (l *Ledger) isCoveredByOperators(d *domain) bool {
+// isNamedByWaiver reports whether the operators' waiver is for the domain, whichever configuration has that.
+func (l *Ledger) isNamedByWaiver(d *domain) bool {
 	domains := l.outage.waiver.GetDomains()
-	return l.hasOperatorsWaiver() && (len(domains) == 0 || slices.Contains(domains, d.Name)) &&
-		(!l.provesWaivers() || l.outage.waiver.GetExpiresAtMs() > l.timeMs && l.outage.waiverProof.isSignedUnder(d.log))
+	return l.hasOperatorsWaiver() && (len(domains) == 0 || slices.Contains(domains, d.Name)) && (!l.provesWaivers() || l.outage.waiver.GetExpiresAtMs() > l.timeMs)
+}
+
+func (l *Ledger) isCoveredByOperators(d *domain) bool {
+	return l.isNamedByWaiver(d) && (!l.provesWaivers() || l.outage.waiverProof.isSignedUnder(d.log))
 }
 
 // listAwaitedLineages returns the lineages whose minimum in the domain, which may be nil, is out of reach and not waived.
@@ -64,7 +68,12 @@ func (l *Ledger) listAwaitedLineages(d *domain) []string {
 	if len(l.outage.logged) == 0 || !l.isCalibrated(d) {
 		return nil
 	}
-	return d.Rule.ListMissedMinimums(l.getUsable(), l.findWaivedLineage(d))
+	waivedLineage := l.findWaivedLineage(d)
+	// No receipt of an earlier configuration can prove a waiver of later operators. Its proposals then escalate instead of waiting without a deadline.
+	if d.log != l.log && l.isNamedByWaiver(d) {
+		waivedLineage = l.outage.waiver.GetLineage()
+	}
+	return d.Rule.ListMissedMinimums(l.getUsable(), waivedLineage)
 }
 
 // GetUnusable returns the validators that the reports of an ordering quorum name.

@@ -63,3 +63,15 @@ func TestTeamApprovesNoEscalationOfAConfigurationThatEndedInVersion3(t *testing.
 	h.applyAction(h.draftChange(newTeam("pay")))
 	h.requireRejected(h.draftReview(earlier, true, "pay", "pay-0"), "before the upgrade")
 }
+
+func TestUpgradeAfterFastClocksOutdatesOnlyEarlierEvidence(t *testing.T) {
+	h := newWindowHarness(t, version4, 1)
+	h.applyChanges(h.commitDependent("other"))
+	earlier := h.attestItem("primary", "replica")
+	h.shiftClocks(dayMs)
+	h.blockVersion = signing.ProtocolVersion
+	h.executeBlock(0)
+	h.shiftClocks(-dayMs)
+	h.requireClaim(evidenceTooOld, proposerName, h.commitWithEvidence("primary", earlier))
+	h.applyChanges(h.commitDependent("primary", "replica"))
+}

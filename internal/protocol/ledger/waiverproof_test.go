@@ -46,3 +46,25 @@ func TestWaiverEndsOnceItsSignaturesAreUnavailableOrInvalid(t *testing.T) {
 		requireEqual(t, "waived lineage after the "+name, h.ledger.GetOutageStatus().GetWaiver().GetLineage(), test.expectedLineage)
 	}
 }
+
+func TestProposalThatCannotProveALaterWaiverEscalates(t *testing.T) {
+	const deadlineMs = 20_000
+	h := newHarness(t, editParameters(func(p *pb.Parameters) { p.JudgeTimeoutMs, p.DecisionDeadlineMs = 2000, deadlineMs }))
+	id := h.startVoting("pending", "network")
+	h.reportUnusable(firstLineage)
+	h.online = everyone.Subtract(firstLineage)
+	h.queueVote(everyone.Subtract(firstLineage), id, newEndorsement(""))
+	operators := require.Value(governance.EditOperators(h.Log, nil, nil))
+	operators.Threshold = 1
+	h.applyAction(h.draftChange(&pb.Operation{Body: &pb.Operation_SetOperators{SetOperators: operators}}))
+	h.runFor(2 * deadlineMs)
+	h.requirePending(id)
+
+	h.queueAction(1, h.SignAction(h.signWaiver("lineage-0", 600_000).GetAction(), "operator-0"))
+	h.executeBlock(0)
+	h.runFor(2 * deadlineMs)
+	requireEqual(t, "outcome", h.entries[len(h.entries)-1].Entry.GetDecision().GetOutcome(), escalated)
+	h.online = everyone
+	h.queueVote(everyone.Subtract(firstLineage), h.startVoting("later", "network"), newEndorsement(""))
+	h.requireDecision(h.executeBlock(0), committed, 0)
+}
