@@ -146,8 +146,11 @@ func ValidateParameterCombination(p *pb.Parameters) error {
 }
 
 const (
-	// leaderDelayBudget is the promised 10 s, less an allowance for the changes of the term.
-	leaderDelayBudget = 9800 * time.Millisecond
+	// leaderDelayBudget is the promised 10 s, less an allowance for the changes of the term, and for a commit at budgetedBlockInterval.
+	leaderDelayBudget     = 9800 * time.Millisecond
+	budgetedBlockInterval = 20 * time.Millisecond
+	// blocksPerFirstCommit covers the five rounds of a decision, and three in which a new leader has no ballots with it yet.
+	blocksPerFirstCommit = 8
 	// maxFaultyLeaderCount is the number of faulty leaders in a row that the promise covers.
 	maxFaultyLeaderCount = 5
 	// An established term and a new one last this many fourteenths of the leader timeout without progress.
@@ -157,34 +160,48 @@ const (
 
 // GetLongTermBudget returns the time that one faulty leader may take, so that commits resume within 10 s
 // after an established term and the other faulty leaders. It is unlimited if byzantineCount is 0.
-func GetLongTermBudget(leaderTimeout time.Duration, byzantineCount int) time.Duration {
+func GetLongTermBudget(leaderTimeout, blockInterval time.Duration, byzantineCount int) time.Duration {
 	if byzantineCount == 0 {
 		return math.MaxInt64
 	}
-	return leaderDelayBudget - leaderTimeout*time.Duration(countStallFourteenths(byzantineCount)-newTermFourteenths)/14
+	return getLeaderDelayBudget(blockInterval) - leaderTimeout*time.Duration(countStallFourteenths(byzantineCount)-newTermFourteenths)/14
+}
+
+// getLeaderDelayBudget returns the time that remains for faulty leaders, because the first commit takes blocksPerFirstCommit block intervals.
+func getLeaderDelayBudget(blockInterval time.Duration) time.Duration {
+	return leaderDelayBudget - blocksPerFirstCommit*max(blockInterval-budgetedBlockInterval, 0)
 }
 
 func countStallFourteenths(byzantineCount int) int64 {
 	return establishedTermFourteenths + newTermFourteenths*int64(min(byzantineCount, maxFaultyLeaderCount))
 }
 
-func (l *Log) getMaxLeaderTimeoutMs() int64 {
+func (l *Log) getMaxLeaderTimeoutMs(blockInterval time.Duration) int64 {
 	if l.ByzantineCount == 0 {
 		return math.MaxInt64
 	}
-	return leaderDelayBudget.Milliseconds() * 14 / countStallFourteenths(l.ByzantineCount)
+	return getLeaderDelayBudget(blockInterval).Milliseconds() * 14 / countStallFourteenths(l.ByzantineCount)
 }
 
-// GetLeaderTimeout returns leader_timeout_ms, lowered toward the limit of CheckLeaderTimeout as far as block_interval_ms permits.
+// GetBlockInterval returns block_interval_ms, lowered so that minBlocksPerLeaderTimeout intervals fit into the limit of GetLeaderTimeout.
+func (l *Log) GetBlockInterval() time.Duration {
+	intervalMs := l.Parameters.GetBlockIntervalMs()
+	if l.ByzantineCount > 0 {
+		budgetMs := (leaderDelayBudget + blocksPerFirstCommit*budgetedBlockInterval).Milliseconds()
+		intervalMs = min(intervalMs, budgetMs*14/(minBlocksPerLeaderTimeout*countStallFourteenths(l.ByzantineCount)+14*blocksPerFirstCommit))
+	}
+	return time.Duration(intervalMs) * time.Millisecond
+}
+
+// GetLeaderTimeout returns leader_timeout_ms, lowered so that commits resume within 10 s despite f faulty leaders in a row.
 func (l *Log) GetLeaderTimeout() time.Duration {
-	limitMs := max(l.getMaxLeaderTimeoutMs(), minBlocksPerLeaderTimeout*l.Parameters.GetBlockIntervalMs())
-	return time.Duration(min(l.Parameters.GetLeaderTimeoutMs(), limitMs)) * time.Millisecond
+	return time.Duration(min(l.Parameters.GetLeaderTimeoutMs(), l.getMaxLeaderTimeoutMs(l.GetBlockInterval()))) * time.Millisecond
 }
 
 // CheckLeaderTimeout returns an error if f faulty leaders in a row could stop commits for more than 10 s.
 // It applies to new configurations only, because earlier releases stored such timeouts.
 func (l *Log) CheckLeaderTimeout() error {
-	if timeoutMs, limitMs := l.Parameters.GetLeaderTimeoutMs(), l.getMaxLeaderTimeoutMs(); timeoutMs > limitMs {
+	if timeoutMs, limitMs := l.Parameters.GetLeaderTimeoutMs(), l.getMaxLeaderTimeoutMs(budgetedBlockInterval); timeoutMs > limitMs {
 		return fmt.Errorf("parameter leader_timeout_ms is %d, expected at most %d with byzantine_count %d: faulty leaders could stop commits for more than 10 s",
 			timeoutMs, limitMs, l.ByzantineCount)
 	}

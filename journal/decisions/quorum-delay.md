@@ -73,11 +73,11 @@ A timeout from an earlier release could exceed the limit that keeps faulty leade
 | Links of 3 KB/s | No commit | No commit |
 
 So the cost falls on links that are barely fast enough for a block, because a probe is small. Falling back to the stored value after seven failed terms would avoid it, but the 10 s must hold after such terms too.
-The timeout stays at four block intervals or more, so a stored `block_interval_ms` above a quarter of the limit still exceeds the 10 s.
+A long block interval is [lowered too](../bugs/p24-long-block-interval.md).
 
 ## Liars that withhold only their votes (MB2)
 
-This remains open. If every honest quorum is slow, liars that answer probes make the quorum delay look short. Two designs were considered, and neither was built:
+[The fix](../bugs/mb2-withheld-votes-stop-slow-quorum.md) came later. If every honest quorum is slow, liars that answer probes make the quorum delay look short. Two designs were considered, and neither was built:
 
 - Wait for `f` more answers after seven failed terms. With 43 to 47 prompt honest validators, liars could then delay their answers and extend their own terms beyond the 10 s.
 - End that extension as soon as another peer becomes prompt. That keeps the 10 s, but liars that alternate between prompt and slow answers prevent the extension again.

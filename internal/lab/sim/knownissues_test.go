@@ -36,7 +36,7 @@ func TestCommitsResumeDespiteStallingLeadersWithDefaultTiming(t *testing.T) {
 func TestStoredLongBlockIntervalResumesWithinTenSeconds(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 16, byzantineCount: 5, blockIntervalMs: 1000, leaderTimeoutMs: 4000})
-		knownbug.ExpectFailure(t, "P24", s.checkCommitDespiteStallingLeaders(), "no commit within")
+		require.NoError(t, s.checkCommitDespiteStallingLeaders())
 	})
 }
 

@@ -60,7 +60,7 @@ func (s *sample) measureChain() (err error) {
 	}
 	defer func() { err = errors.Join(err, b.store.Close()) }()
 
-	blockRate := min(1000/float64(log.Parameters.GetBlockIntervalMs()), idleBlockRate+blocksPerDecision*s.Rate)
+	blockRate := min(1000/float64(log.GetBlockInterval().Milliseconds()), idleBlockRate+blocksPerDecision*s.Rate)
 	countBefore := func(block int) int { return int(float64(block) * s.Rate / blockRate) }
 	blockCount := 0
 	for ; blockCount < maxBlockCount && countBefore(blockCount+1) <= sampleCount; blockCount++ {

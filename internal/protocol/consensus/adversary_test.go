@@ -45,6 +45,14 @@ var (
 		return message
 	}}
 
+	// withholdingAdversary answers probes and takes part in changes of the term, but neither proposes nor votes.
+	withholdingAdversary = &adversary{rewrite: func(_ *simulatedNode, _ int, message *pb.ConsensusMessage) *pb.ConsensusMessage {
+		if message.GetVote() != nil || message.GetProposal() != nil {
+			return nil
+		}
+		return message
+	}}
+
 	// starvingAdversary serves only the quorum with the lowest indexes.
 	starvingAdversary = &adversary{rewrite: func(node *simulatedNode, peer int, message *pb.ConsensusMessage) *pb.ConsensusMessage {
 		if peer >= node.cluster.committee.GetQuorumSize() {

@@ -79,6 +79,7 @@ type Core struct {
 	fetcher     fetcher
 	peers       peerTable
 	latency     latencyMonitor
+	stall       stallDetector
 	missedViews missedViewReports
 }
 

@@ -138,7 +138,7 @@ func (c *Core) requestBlocks() {
 	}
 	c.emitEffect(Send{peer, &pb.ConsensusMessage{Body: &pb.ConsensusMessage_BlockRequest{BlockRequest: request}}})
 
-	timeout := max(c.timers.leader, f.window.largeBlockTimeout)
+	timeout := f.window.getTimeout(c.timers.leader, c.config.ByzantineCount)
 	if c.isCaughtUp() {
 		timeout = c.timers.grace
 	}
@@ -177,7 +177,7 @@ func (c *Core) handleBlockResponse(peer int, response *pb.BlockResponse) {
 	}
 	f.asked.Remove(peer)
 	if blocks := response.GetBlocks(); len(blocks) > 0 && c.isMissingBlocks() {
-		f.window.recordResponse(len(blocks), uint64(proto.Size(response)), c.now-c.peers.states[peer].askedAt, c.timers.leader)
+		f.window.recordResponse(peer, len(blocks), uint64(proto.Size(response)), c.now-c.peers.states[peer].askedAt, c.timers.leader)
 	}
 	isQueued := c.enqueueBlocks(peer, response)
 	if isQueued || peer == c.peers.order[f.cursor] {
@@ -204,6 +204,7 @@ func (c *Core) enqueueBlocks(peer int, response *pb.BlockResponse) bool {
 	for _, block := range blocks {
 		if err := validateBlockForm(c.committee, block); err != nil {
 			c.penalizePeer(peer, err)
+			f.window.recordInvalidBlock()
 			return false
 		}
 	}
@@ -271,6 +272,7 @@ func (c *Core) processFirstQueuedBlock() bool {
 	}
 	if err != nil || certified.id != id {
 		c.avoidPeer(first.peer)
+		f.window.recordInvalidBlock()
 		c.restartFetch()
 		return true
 	}

@@ -55,6 +55,8 @@ func (m *latencyMonitor) getSyncDuration(now time.Duration) time.Duration {
 	return max(m.syncDuration, now-m.syncStartedAt)
 }
 
+func (m *latencyMonitor) getLongestSample() time.Duration { return slices.Max(m.samples[:]) }
+
 // MeasureQuorumDelay keeps Status.QuorumDelay current. The host calls it while its records are late.
 func (c *Core) MeasureQuorumDelay(now time.Duration) {
 	c.now = now
@@ -64,7 +66,7 @@ func (c *Core) MeasureQuorumDelay(now time.Duration) {
 // requestLatencyProbe starts a probe once per interval. It starts one sooner if that may end an extension.
 func (c *Core) requestLatencyProbe(interval time.Duration) {
 	m := &c.latency
-	if longest := slices.Max(m.samples[:]); longest > c.timers.grace && m.samples[0] < longest/4 {
+	if longest := m.getLongestSample(); longest > c.timers.grace && m.samples[0] < longest/4 {
 		interval = c.timers.gossip
 	}
 	if m.isProbing || m.startedAt != 0 && !c.checkDeadline(m.startedAt+interval) {
@@ -93,15 +95,20 @@ func (c *Core) advanceLatencyProbe() {
 // getQuorumDelay returns the delay that excuses the leader. None excuses a silent one, unless a whole cycle of terms has failed.
 func (c *Core) getQuorumDelay() time.Duration {
 	m := &c.latency
-	if !c.isLeader() && c.now >= c.getSilenceDeadline() && c.getFailedCount() < maxFailedCount {
+	if c.isLeaderSilent() && c.getFailedCount() < maxFailedCount {
 		return 0
 	}
-	delay := slices.Max(m.samples[:])
+	if c.isTermExtended() {
+		return maxQuorumDelay
+	}
+	delay := m.getLongestSample()
 	if m.isProbing {
 		delay = max(delay, c.now-m.startedAt)
 	}
 	return min(delay, maxQuorumDelay)
 }
+
+func (c *Core) isLeaderSilent() bool { return !c.isLeader() && c.now >= c.getSilenceDeadline() }
 
 func (c *Core) getSilenceDeadline() time.Duration {
 	return c.peers.states[c.getLeader(c.term)].heardAt + c.timers.leader/2 + c.getBackoff()
@@ -117,11 +124,14 @@ func (c *Core) handleLatencyProbe(peer int, probe *pb.LatencyProbe) {
 
 func (c *Core) handleLatencyAnswer(peer int, answer *pb.LatencyProbe) {
 	m := &c.latency
-	if !m.isProbing || time.Duration(answer.GetSentAtNs()) != m.startedAt || m.answered.Contains(peer) {
+	if time.Duration(answer.GetSentAtNs()) != m.startedAt || m.answered.Contains(peer) {
 		return
 	}
 	m.answered.Add(peer)
 	readyAt := c.now + min(max(time.Duration(answer.GetSyncDurationNs()), 0), maxQuorumDelay)
+	if c.recordAnswerDelay(peer, readyAt-m.startedAt); !m.isProbing {
+		return
+	}
 	index, _ := slices.BinarySearch(m.readyTimes, readyAt)
 	m.readyTimes = slices.Insert(m.readyTimes, index, readyAt)
 }

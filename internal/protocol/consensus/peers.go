@@ -21,6 +21,8 @@ type peerState struct {
 	disconnectedAt time.Duration
 	heardAt        time.Duration
 	complainedAt   time.Duration
+	// promptUntil is the expiry of the peer's last prompt answer to a latency probe.
+	promptUntil time.Duration
 	// enteredTerm follows the last term that the peer has announced as abandoned.
 	enteredTerm uint64
 	// awaitedUntil is the time until which the leader expects the validator's votes before the straggler deadline.

@@ -52,6 +52,8 @@ func (c *Core) startTermTimer() {
 	next := termTimer{failedCount: min(c.getFailedCount()+1, maxFailedCount)}
 	if previous.isSkipped {
 		next.failedCount, next.skippedCount = previous.failedCount, previous.skippedCount+1
+	} else {
+		c.recordFailedTerm()
 	}
 	if previous.abandonedAt != 0 {
 		next.changeDuration = c.now - previous.abandonedAt
@@ -80,6 +82,7 @@ func (c *Core) recordProgress(certified view) {
 		return
 	}
 	c.forkError = nil
+	c.recordCertifiedRound()
 	round := c.now - t.progressAt
 	t.slowestRecentRound -= time.Duration(float64(t.slowestRecentRound) * min(float64(round)/float64(c.timers.stable), 1))
 	if t.wasBusy {

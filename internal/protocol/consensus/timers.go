@@ -6,9 +6,9 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 )
 
-// longTermPeriod is the number of consecutive terms of which one gets the long start timeout.
+// minLongTermPeriod is the smallest number of consecutive terms of which one gets the long start timeout.
 // It exceeds the six terms that the 10 s promise covers, so at most one of those is long.
-const longTermPeriod = 7
+const minLongTermPeriod = 7
 
 // maxFailedCount is the number of failed terms after which the backoff reaches the leader timeout.
 const maxFailedCount = 7
@@ -18,7 +18,10 @@ type timers struct {
 	// leader is the configured timeout.
 	leader time.Duration
 	// longStart is the start timeout of every longTermPeriod-th term.
-	longStart time.Duration
+	longStart      time.Duration
+	longTermPeriod uint64
+	// promptAnswer is the longest round trip with a sync for which the 10 s promise holds.
+	promptAnswer time.Duration
 	// idle is the time between proposals while there is no work.
 	idle time.Duration
 	// firstProposal is the time from the start of a term to its first proposal, without backoff.
@@ -46,29 +49,46 @@ func deriveTimers(config Config) timers {
 	timeout := config.LeaderTimeout
 	longStart := 3 * timeout
 	// A long configured timeout keeps the 10 s promise with a shorter long term. One that breaks it anyway keeps the full term.
-	if budget := genesis.GetLongTermBudget(timeout, config.ByzantineCount); budget >= timeout*3/2 {
+	if budget := genesis.GetLongTermBudget(timeout, config.BlockInterval, config.ByzantineCount); budget >= timeout*3/2 {
 		longStart = min(longStart, budget)
 	}
 	return timers{
-		longStart:     longStart,
-		leader:        timeout,
-		idle:          GetIdleInterval(timeout),
-		firstProposal: timeout * 3 / 8,
-		stable:        timeout * 10,
-		idleGossip:    timeout * 5 / 14,
-		retransmit:    timeout / 3,
-		grace:         timeout / 7,
-		gossip:        timeout / 14,
-		penalty:       timeout,
-		avoidance:     timeout * 10,
+		longTermPeriod: findLongTermPeriod(len(config.Leaders)),
+		promptAnswer:   timeout / 5,
+		longStart:      longStart,
+		leader:         timeout,
+		idle:           GetIdleInterval(timeout),
+		firstProposal:  timeout * 3 / 8,
+		stable:         timeout * 10,
+		idleGossip:     timeout * 5 / 14,
+		retransmit:     timeout / 3,
+		grace:          timeout / 7,
+		gossip:         timeout / 14,
+		penalty:        timeout,
+		avoidance:      timeout * 10,
 	}
 }
+
+// findLongTermPeriod returns a period that is coprime to leaderCount, so that each validator leads long terms in turn.
+func findLongTermPeriod(leaderCount int) uint64 {
+	for period := minLongTermPeriod; ; period++ {
+		divisor, remainder := period, max(leaderCount, 1)
+		for remainder != 0 {
+			divisor, remainder = remainder, divisor%remainder
+		}
+		if divisor == 1 {
+			return uint64(period)
+		}
+	}
+}
+
+func (t timers) isLongTerm(term uint64) bool { return term%t.longTermPeriod == t.longTermPeriod-1 }
 
 // getStartTimeout returns the time that a new leader has to certify its first new checkpoint.
 // It caps the backoff of the shorter timeouts, so no outage lengthens the recovery from it beyond the promise.
 // The periodic long term lets a cluster with very slow rounds start nevertheless.
 func (t timers) getStartTimeout(term uint64) time.Duration {
-	if term%longTermPeriod == longTermPeriod-1 {
+	if t.isLongTerm(term) {
 		return t.longStart
 	}
 	return t.leader * 3 / 2

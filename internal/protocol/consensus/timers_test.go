@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -80,14 +79,9 @@ func TestValidatorThatDoesNotVoteDoesNotEndTheExtension(t *testing.T) {
 		}))
 	})
 	t.Run("liar that takes part only in changes of the term", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "MB2", checkProgress(t, func(node *simulatedNode) {
-			node.adversary = &adversary{rewrite: func(_ *simulatedNode, _ int, message *pb.ConsensusMessage) *pb.ConsensusMessage {
-				if message.GetVote() != nil || message.GetProposal() != nil {
-					return nil
-				}
-				return message
-			}}
-		}), " 0 blocks were certified")
+		require.NoError(t, checkProgress(t, func(node *simulatedNode) {
+			node.adversary = withholdingAdversary
+		}))
 	})
 }
 
@@ -119,7 +113,7 @@ func TestTimeoutsOfFaultyLeadersTotalUnderTenSeconds(t *testing.T) {
 	for index, limitMs := range leaderTimeoutLimitsMs {
 		for timeout := testLeaderTimeout; timeout <= limitMs*time.Millisecond; timeout += time.Millisecond {
 			timers := deriveTimers(Config{LeaderTimeout: timeout, ByzantineCount: index + 1})
-			longTimeout, usualTimeout := timers.getStartTimeout(longTermPeriod-1), timers.getStartTimeout(0)
+			longTimeout, usualTimeout := timers.getStartTimeout(minLongTermPeriod-1), timers.getStartTimeout(0)
 			if total := timers.getProgressTimeout() + longTimeout + time.Duration(index)*usualTimeout; total >= 10*time.Second || longTimeout < usualTimeout {
 				t.Fatalf("with leader timeout %v, %d faulty leaders may take %v, of which the long term has %v", timeout, index+1, total, longTimeout)
 			}

@@ -44,10 +44,8 @@ func (e *Environment) RecordStepSince(step trace.Step, startedAt time.Duration) 
 // GetElapsed returns the monotonic time since the start of the loop.
 func (e *Environment) GetElapsed() time.Duration { return e.Scheduler.GetElapsed() }
 
-// GetBlockInterval returns block_interval_ms.
-func (e *Environment) GetBlockInterval() time.Duration {
-	return time.Duration(e.Log.Parameters.GetBlockIntervalMs()) * time.Millisecond
-}
+// GetBlockInterval is genesis.Log.GetBlockInterval.
+func (e *Environment) GetBlockInterval() time.Duration { return e.Log.GetBlockInterval() }
 
 // GetLeaderTimeout is genesis.Log.GetLeaderTimeout.
 func (e *Environment) GetLeaderTimeout() time.Duration { return e.Log.GetLeaderTimeout() }

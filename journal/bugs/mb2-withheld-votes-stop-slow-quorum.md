@@ -1,0 +1,35 @@
+# MB2: liars that withheld their votes stopped a slow quorum for good
+
+Found by a model that tested the leader timeouts. [The first half](consensus.md#mb2-stalled-disk-cancels-extended-timeout) was fixed earlier.
+
+**Symptom.** One of four validators had a delay of 1 s. A liar answered probes and took part in changes of the term, but never voted. Terms changed without end.
+
+**Cause.** The timeouts grew only with the measured quorum delay, and a liar's prompt answer completed a quorum that never voted. Nothing else made a timeout grow without a bound from that measurement.
+Also, every seventh term was long. With 7 or 14 validators, the same one or two validators led all of those.
+
+**Fix.** After two cycles of failed terms, the leader of each long term gets the largest quorum delay (`consensus/stalledterms.go`). The period of long terms is coprime to the committee's size. Two rules end the extension after a heal:
+
+- `f` more validators than a quorum answer promptly. The leader counts as one, so a single liar can never extend its own term.
+- A peer answers promptly for the first time since the seventh failed term. An earlier design let each such change end the extension, so liars could alternate forever. Now each peer counts once.
+
+**Tests.** `TestWithheldVotesDoNotStopASlowQuorum`, `TestLiarsThatAlternateTheirDelayDoNotPreventTheExtension`, and the last case of `TestValidatorThatDoesNotVoteDoesNotEndTheExtension`, which certified no block before. `TestHealEndsAnExtendedTermOfALiar` is the twin.
+
+**Cost.** Such a cluster needs 14 to 21 terms before it commits, and seven more for each liar that first answers late in that time. An extended term that fails takes up to 16 s.
+
+<a id="v5-320"></a>
+
+## V5-320: what remains
+
+Commits can resume up to 16 s later than promised if all of this holds:
+
+1. Fourteen terms have failed before the heal, and each validator that heals was prompt at some time during the last seven or more of them.
+2. Fewer than `f` honest validators beyond a quorum run: at most 46 of 64.
+3. At least two validators lie. One leads the extended term, and the others answer no probe.
+
+`TestSecondHealEndsAnExtendedTermOfALiar` shows it as an expected failure, with 12.9 s.
+
+No rule that uses only probes avoids both this and the permanent stall. Take a run with MB2 in which one liar is sometimes prompt. To end the stall, some leader must get the extension while that liar is prompt.
+A follower sees the same messages in a second run, in which that validator is honest and has just healed, the slow ones lie, and the leader lies too.
+
+A design that does avoid both tests the real votes. Each follower would relay the proposal, with the leader's signature, to those that lack it, and their signed votes to the leader. Liars could then neither fake a vote nor starve a voter.
+It was not built: proposals carry no signature today, and each round would take `N²` messages for as long as the quorum is slow.
