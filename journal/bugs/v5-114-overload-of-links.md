@@ -29,8 +29,11 @@ The window now subtracts its shortest delay, begins anew after an outage, and co
 The 16 bundles then took 10 s and 14 s, against 3.6 s and 1.1 s in release 0.4. The script's longest gaps were 6.6 s and 5.5 s, with 79 and 65 large commits.
 A third tester sent one prompt bundle before the fault. That fixed the shortest delay for good, and bundles timed out again. The delay of a lone bundle at the smallest window now replaces it (`TestDelayThatBeginsAfterAPromptBundleIsNotTakenForAFullLink`). The 16 bundles then took 14 s and 19 s. Doing that already near the smallest window gave 9 s and 11 s, but delays of 5.2 s in the model, whose limit is 5 s.
 
+Each of those rounds waited 2 s for a push that was not in transit. A reader now waits only while a bulk frame is arriving on some connection (`Transport.IsReceivingBulk`). A liar that keeps a frame open only restores the old wait.
+With two of four validators ignoring the ingress, 16 bundles of 1 MB took 5.5 s, against 2.6 s in release 0.4. Before, five of them timed out at 30 s. These are single runs on shared CPUs. `TestLostPushOfALargeBundleIsPulledLateOnlyOverABusyLink` shows it.
+
 **Tests.** `TestIngressesPaceLargeBundlesToTheirSharedLink`, which has delays of up to 53 s without the fix, `TestNeitherDistanceNorAnOutageIsTakenForAFullLink` and `TestLargeBundleIsPulledOnceOverAFullLinkAndInTimeFromSilentPeers`.
 
-**Cost.** A burst of large bundles at an idle ingress starts with one, and at most triples per storage delay. A large bundle whose push is lost is decided 2 s later, and a burst of them needs several such delays. If one bundle alone takes longer than the target, the active ingresses take turns.
+**Cost.** A burst of large bundles at an idle ingress starts with one, and at most triples per storage delay. On a busy link, a large bundle whose push is lost is decided 2 s later. If one bundle alone takes longer than the target, the active ingresses take turns.
 
-**Remains.** At the onset of a flood, every ingress still starts one bundle before it has a measurement (`TestOnsetOfAFloodAtAllIngressesMeetsTheEvidenceTimeout`, expected to fail). Bundles below 512 KiB are limited only by their number.
+**Remains.** At the onset of a flood, every ingress still starts one bundle before it has a measurement (`TestOnsetOfAFloodAtAllIngressesMeetsTheEvidenceTimeout`, expected to fail). Bundles below 512 KiB are limited only by their number. With 400 KB, the script's longest gap was 7.8 s in one run.

@@ -56,7 +56,9 @@ type connection struct {
 	owesAnswer atomic.Bool
 
 	unhandledBytes atomic.Int64
-	handled        chan struct{}
+	// busyUntil is bulkIdleTimeout after the last large frame.
+	busyUntil atomic.Int64
+	handled   chan struct{}
 }
 
 func notify(signal chan<- struct{}) {
@@ -109,7 +111,9 @@ func (c *connection) readFrames(handler Handler, maxFrameBytes int) error {
 		if err != nil {
 			return err
 		}
-		c.owesAnswer.Store(true)
+		if c.owesAnswer.Store(true); size > bufferBytes {
+			c.busyUntil.Store(int64(c.loop.GetElapsed() + bulkIdleTimeout))
+		}
 		cost := int64(size + frameOverheadBytes)
 		c.unhandledBytes.Add(cost)
 		c.loop.Post(c.lane, func() {

@@ -13,3 +13,17 @@ func (t *Transport) GetRoundTrip(peer int) time.Duration {
 	}
 	return 0
 }
+
+// bulkIdleTimeout bridges the gap between two large frames on a busy link.
+const bulkIdleTimeout = 100 * time.Millisecond
+
+// IsReceivingBulk reports whether a frame of the bulk lane is arriving from any peer, or a large one has just arrived. It is safe for concurrent use.
+func (t *Transport) IsReceivingBulk() bool {
+	now := t.config.Loop.GetElapsed()
+	for peer := range t.connections {
+		if c := t.connections[peer][runloop.LaneBulk].Load(); c != nil && (c.reader.isInMessage.Load() || now < time.Duration(c.busyUntil.Load())) {
+			return true
+		}
+	}
+	return false
+}

@@ -212,3 +212,20 @@ func BenchmarkTransfer(b *testing.B) {
 		})
 	}
 }
+
+func TestBulkLaneIsBusyDuringAnUnfinishedFrame(t *testing.T) {
+	t.Parallel()
+	nodes := startTestNodes(t, 2)
+	waitUntilReceiving := func(expected bool) {
+		for deadline := time.Now().Add(5 * time.Second); nodes[0].IsReceivingBulk() != expected; time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("IsReceivingBulk is %t after 5 s, expected %t", !expected, expected)
+			}
+		}
+	}
+	nodes[1].Send(0, runloop.LaneBulk, buildMessage(1, 1<<20))
+	receiveValue(t, nodes[0].deliveries)
+	waitUntilReceiving(false)
+	require.Value(nodes[1].connections[0][runloop.LaneBulk].Load().tlsConn.Write(binary.BigEndian.AppendUint32(nil, 1<<20)))
+	waitUntilReceiving(true)
+}

@@ -26,6 +26,8 @@ type Environment struct {
 	Store     *storage.Store
 	Scheduler runloop.Scheduler
 	Network   runloop.Network
+	// IsReceivingBulk, if not nil, reports whether evidence is arriving on any connection.
+	IsReceivingBulk func() bool
 	// Nonce differs on every start.
 	Nonce [32]byte
 	// NewSalt is nil except in the simulator.

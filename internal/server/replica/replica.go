@@ -57,6 +57,8 @@ type Config struct {
 	MemoryBytes int64
 	// GetRoundTrip, if not nil, returns the network's round-trip time to a peer, or 0.
 	GetRoundTrip func(peer int) time.Duration
+	// IsReceivingBulk is environment.Environment.IsReceivingBulk.
+	IsReceivingBulk func() bool
 	// GetFreeMemoryBytes, if not nil, returns what remains of the memory budget.
 	GetFreeMemoryBytes func() int64
 	// ProbeJudge, if not nil, is Judge for the probe case. It must not fail because of the calls of Judge.
@@ -181,6 +183,7 @@ func Start(config Config) (*Replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("restore the ledger snapshot: %w", err)
 	}
+	r.environment.IsReceivingBulk = config.IsReceivingBulk
 	r.connectParts(progress)
 	r.voter.AdoptLedger()
 	r.core = consensus.New(consensus.Config{

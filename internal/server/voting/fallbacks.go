@@ -44,8 +44,12 @@ func (v *Voter) queueFallback(t *task, age time.Duration) {
 	// A bundle that arrived before its configuration is authenticated by a check.
 	needsCheck = needsCheck || t.judged != nil && !t.isAuthentic
 	lacksEvidence := t.shardSyncNumber == 0 || t.header == nil && isReader
+	linkDelay := evidence.EstimateLinkDelay(attempt.Header.GetEncoding().GetPackedSize(), v.config.Log.Parameters)
+	if linkDelay > 0 && v.config.IsReceivingBulk != nil && !v.config.IsReceivingBulk() { // On an idle link, the push is not in transit.
+		linkDelay = 0
+	}
 	for ingress := range attempt.GetIngresses().All() {
-		delay := pullDelay + evidence.EstimateLinkDelay(attempt.Header.GetEncoding().GetPackedSize(), v.config.Log.Parameters) + min(2*v.evidence.GetPushLateness(ingress), maxPushLateness)
+		delay := pullDelay + linkDelay + min(2*v.evidence.GetPushLateness(ingress), maxPushLateness)
 		if lacksEvidence && age >= delay+min(delay, maxLossDelay) && attempt.StoredBy.Count() > v.config.Log.Committee.GetFaultTolerance() {
 			v.fallbacks.lostCount++
 		}
