@@ -204,6 +204,10 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 	if request.ContentLength < 0 { // gRPC declares no length. net/http enforces a declared one.
 		request.Body = &meteredBody{ReadCloser: request.Body, lease: lease, maxBytes: maxBytes, isAction: isAction}
 	}
+	if request.ContentLength < 0 && isSubmit || request.ContentLength > maxQueryBytes {
+		lease.recordUpload(0, false)
+		request.Body = &timedBody{ReadCloser: request.Body, lease: lease}
+	}
 	a.next.ServeHTTP(response, request)
 	return nil
 }
@@ -222,6 +226,18 @@ func (a *admission) checkSubmission(clientName string, bundleBytes int64) error 
 
 func newBodyTooLargeError(maxBytes int64) error {
 	return newError(connect.CodeInvalidArgument, "request body exceeds the limit of %d bytes", maxBytes)
+}
+
+// timedBody reports the progress of an upload to its lease.
+type timedBody struct {
+	io.ReadCloser
+	lease *lease
+}
+
+func (b *timedBody) Read(buffer []byte) (int, error) {
+	byteCount, err := b.ReadCloser.Read(buffer)
+	b.lease.recordUpload(byteCount, err != nil)
+	return byteCount, err
 }
 
 // meteredBody charges a body of unknown length to its lease as it arrives.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
@@ -39,4 +41,13 @@ func TestLimitsOnConcurrentBundlesFitIntoABudgetOfTwelveLargestBundles(t *testin
 	if totalBytes := bodyBytes + (bundleMemoryFactor-1+peerCount)*bundleBytes; totalBytes > smallestMemoryBytes {
 		t.Errorf("the limits permit %d bytes, expected at most %d", totalBytes, smallestMemoryBytes)
 	}
+}
+
+func TestLargestAdmittedBundleFitsBesideThePushesOfPeers(t *testing.T) {
+	const bundleBytes = smallestMemoryBytes / bundleMemoryFactor
+	var violation error
+	if totalBytes := (bundleMemoryFactor + concurrentPushCount) * bundleBytes; (Config{MemoryBytes: smallestMemoryBytes}).checkBundleFits(bundleBytes) == nil {
+		violation = fmt.Errorf("a bundle of %d bytes is admitted, and takes %d with the pushes of %d peers; memory_bytes is %d", bundleBytes, totalBytes, concurrentPushCount, smallestMemoryBytes)
+	}
+	knownbug.ExpectFailure(t, "SB3", violation, "is admitted")
 }

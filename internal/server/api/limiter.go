@@ -22,6 +22,9 @@ const maxConcurrentScans = 16
 
 const limitRetryDelay = 100 * time.Millisecond
 
+// An upload is stalled once it is uploadGrace behind minUploadBytesPerSecond. Earlier speed earns it no further time.
+const uploadGrace, minUploadBytesPerSecond = 2 * time.Second, 64 << 10
+
 type scanKey struct{ client, procedure string }
 
 type usage struct {
@@ -38,7 +41,7 @@ func (u usage) exceeds(limit usage) bool {
 }
 
 // limiter bounds the requests in flight and the bytes that they hold, per client and in total.
-// At the total limit it aborts requests of the client that holds most, so stalled transfers lock nobody out.
+// At the total limit it aborts stalled uploads and requests of the client that holds most, so stalled transfers lock nobody out.
 type limiter struct {
 	clientLimit, totalLimit usage
 
@@ -59,7 +62,7 @@ func newLimiter(clientLimit usage) *limiter {
 	}
 }
 
-// lease is one request's share of the limits. limiter.mutex guards held, reservedBytes and element.
+// lease is one request's share of the limits. limiter.mutex guards held, reservedBytes, stalledAt and element.
 type lease struct {
 	limiter *limiter
 	client  string
@@ -67,6 +70,8 @@ type lease struct {
 	held    usage
 	// reservedBytes is the part of held that reserveBytes has added.
 	reservedBytes int64
+	// stalledAt is zero unless the request's body is incomplete.
+	stalledAt time.Time
 	// element is nil once the lease is closed.
 	element *list.Element
 }
@@ -81,6 +86,34 @@ func (l *limiter) acquireLease(client string, byteCount int64, abort func()) (*l
 	}
 	acquired.element = l.leases.PushBack(acquired)
 	return acquired, nil
+}
+
+// recordUpload takes the bytes that one read of the request's body has returned, or 0 before the first.
+func (l *lease) recordUpload(byteCount int, isComplete bool) {
+	l.limiter.mutex.Lock()
+	defer l.limiter.mutex.Unlock()
+	latest, earned := time.Now().Add(uploadGrace), l.stalledAt.Add(time.Duration(byteCount)*time.Second/minUploadBytesPerSecond)
+	switch {
+	case isComplete:
+		l.stalledAt = time.Time{}
+	case l.stalledAt.IsZero() || earned.After(latest):
+		l.stalledAt = latest
+	default:
+		l.stalledAt = earned
+	}
+}
+
+// abortStalledUpload aborts the oldest stalled upload of a client other than requester, whatever that client's share.
+func (l *limiter) abortStalledUpload(requester string) bool {
+	now := time.Now()
+	for element := l.leases.Front(); element != nil; element = element.Next() {
+		if victim := element.Value.(*lease); victim.client != requester && !victim.stalledAt.IsZero() && now.After(victim.stalledAt) {
+			victim.abort()
+			victim.remove()
+			return true
+		}
+	}
+	return false
 }
 
 // abortLargestHolder aborts the largest request of the client that holds most of a resource, if it holds more than requester.
@@ -180,7 +213,7 @@ func (l *lease) increase(amount usage) error {
 		if limiter.total.requestCount+amount.requestCount > limiter.totalLimit.requestCount {
 			getAmount = func(u usage) int64 { return int64(u.requestCount) }
 		}
-		if !limiter.abortLargestHolder(own.add(amount), getAmount) {
+		if !limiter.abortStalledUpload(l.client) && !limiter.abortLargestHolder(own.add(amount), getAmount) {
 			return newLimitError("validator", limiter.total)
 		}
 	}

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -77,5 +78,31 @@ func TestScansWaitPerClientAndProcedure(t *testing.T) {
 		require.Value(acquireSlot("b", "ReadLog"))
 		release()
 		require.Value(acquireSlot("a", "ReadLog"))
+	})
+}
+
+func TestStalledUploadsOfEqualSharesExcludeNoOtherClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newLimiter(usage{requestCount: 2, byteCount: 100})
+		var aborted []string
+		startUpload := func(client string) (*lease, error) {
+			acquired, err := limiter.acquireLease(client, 100, func() { aborted = append(aborted, client) })
+			if err == nil {
+				acquired.recordUpload(0, false)
+			}
+			return acquired, err
+		}
+		complete, slow, stalled := require.Value(startUpload("complete")), require.Value(startUpload("slow")), require.Value(startUpload("stalled"))
+		complete.recordUpload(100, true)
+		stalled.recordUpload(16<<20, false)
+		for range 3 {
+			time.Sleep(time.Second)
+			slow.recordUpload(minUploadBytesPerSecond, false)
+			stalled.recordUpload(1, false)
+		}
+		_, firstErr := startUpload("first")
+		if _, secondErr := startUpload("second"); firstErr != nil || secondErr == nil || !slices.Equal(aborted, []string{"stalled"}) {
+			t.Errorf("two further uploads get %v and %v, and those of %q were aborted; expected nil, a refusal and only the stalled one", firstErr, secondErr, aborted)
+		}
 	})
 }
