@@ -8,4 +8,11 @@ Found when an edit of the deletion policy changed the simulator's random numbers
 
 **What failed.** Two unhedged requests that fill one ingress did not help: it failed on 17 of 24 seeds at a slow ingress, whose pushes reach a quorum after all, and on 10 at a fast one. An ingress refuses 2.5 s after its base delay, which can itself be 2.5 s. So the design promises a refusal after 5 s, and the test's 4 s hold only on some schedules. The limit was left as it is.
 
-A second model found the new form slightly weaker, because the random load itself need no longer be refused, and acceptable: it fails without the evidence delay. The dependence on the seed remains open.
+A second model found the new form slightly weaker, because the random load itself need no longer be refused, and acceptable: it fails without the evidence delay.
+
+**The cause in the system.** A pause of all storage raises the base delay by twice its length, and the ingress refused only 2.5 s beyond the base delay. So the pause excused itself, and an ingress that stored nothing kept admitting for 5 s.
+Now only 500 ms of a base delay count toward that limit until a stored submission has shown more. `TestPauseOfAllStorageDoesNotPostponeItsOwnRefusals` shows it.
+
+The simulator's test is unchanged, and passes on 47 of the seeds 0 to 47. On seed 12, the clients' hedges get every proposal stored within 2.3 s, so no ingress has a reason to refuse.
+
+**Cost.** After a sudden pause of storage, refusals begin at 3 s instead of 5 s.

@@ -9,6 +9,8 @@ const (
 	minStartedPerValidator, maxStartedPerValidator = 4, 12
 	// maxStorageDelay is the longest constant delay at which the rate is kept.
 	maxStorageDelay = 2500 * time.Millisecond
+	// maxUnconfirmedBaseDelay is the base delay that postpones refusals although no stored submission has shown it.
+	maxUnconfirmedBaseDelay = 500 * time.Millisecond
 
 	// The active ingresses share clusterBurstSize, but each gets minBurstSize.
 	clusterBurstSize, minBurstSize = 320, 64
@@ -119,7 +121,8 @@ func (w *Window) Update(sample Sample) WindowLimits {
 	if limits.MaxStarted = int(w.size); w.refusalTime > 0 {
 		limits.MaxWaiting = max(int(usualRate*maxWaitTime.Seconds()), minWaitingCount)
 	}
-	if sample.LongestUnstored > w.baseDelay+maxStorageDelay { // Further attempts would probably time out.
+	// The present pause also raises baseDelay, and must not excuse itself for as long again.
+	if sample.LongestUnstored > min(w.baseDelay, max(convertToDuration(w.storageDelay), maxUnconfirmedBaseDelay))+maxStorageDelay { // Further attempts would probably time out.
 		limits.MinStarted, limits.MaxWaiting = minWindowSize, 0
 	}
 	if w.IsOverloaded() { // The votes follow the storage, and the delay varies.

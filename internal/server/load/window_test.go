@@ -84,3 +84,13 @@ func TestWindowRecoversFromADelayThatItCannotRemove(t *testing.T) {
 		t.Errorf("the window is overloaded with the size %d, expected more than %.0f", limits.MaxStarted, rate*delay.Seconds())
 	}
 }
+
+func TestPauseOfAllStorageDoesNotPostponeItsOwnRefusals(t *testing.T) {
+	window, limits := NewWindow(8), WindowLimits{}
+	for age := tick; age <= maxStorageDelay+maxUnconfirmedBaseDelay+tick; age += tick {
+		limits = window.Update(Sample{Interval: tick, ActiveIngressCount: 1, StartedCount: 8, LongestUnstored: age, StorageGap: age})
+	}
+	if limits.MaxWaiting != 0 {
+		t.Errorf("MaxWaiting is %d after 3 s without storage, expected 0", limits.MaxWaiting)
+	}
+}
