@@ -6,4 +6,5 @@ Found by a model that ran `declog chaos --validators 64 --rate 500 --duration 60
 
 **A lead, by reading only.** `ShardRepair.startRepairs` lowers its bound of outstanding repairs by a quarter for each repair that took over 2 s. One stall of 2 s with 128 outstanding thus takes it to 2.
 Below 32, each finished repair is followed by a pause of 4 s while the judge awaits any evidence, which under load is nearly always. The bound then needs about eight such pauses to recover.
-Lowering it once per group of concurrent repairs would avoid that, but the pause protects overloaded links, so the change needs that run to judge it.
+
+**Change.** The bound now falls once per group of concurrent repairs, by half or more. `TestOnePauseDoesNotThrottleRepairsButAFullLinkDoes` shows that. Whether it was the cause is unknown until `scale/replacement-hands-over-late` has run.

@@ -18,7 +18,7 @@ const (
 	shardRepairBatch = 32
 	// maxOutstandingRepairs bounds the entries in progress. Batches overlap up to it, so a slow entry or a short range delays no other.
 	maxOutstandingRepairs = 128
-	// Each repair that takes longer than maxRepairTime lowers that bound, down to minOutstandingRepairs. A repair fetches more than
+	// Repairs that take longer than maxRepairTime lower that bound, down to minOutstandingRepairs. A repair fetches more than
 	// the push that it replaces, so on a full link it would cause further lost pushes.
 	maxRepairTime         = 2 * time.Second
 	minOutstandingRepairs = 2
@@ -45,8 +45,8 @@ type ShardRepair struct {
 	outstandingCount, maxOutstandingCount int
 	isScrubbing                           bool
 	scrubIndex                            uint64
-	// resumeAt is the earliest start of the next repair.
-	resumeAt time.Duration
+	// resumeAt is the earliest start of the next repair, and decreasedAt the time at which maxOutstandingCount last fell.
+	resumeAt, decreasedAt time.Duration
 }
 
 type indexRange struct {
@@ -184,11 +184,7 @@ func (s *ShardRepair) startRepairs() {
 				s.queueRange(index, index+1, true)
 				return
 			}
-			if s.config.GetElapsed()-startedAt > maxRepairTime {
-				s.maxOutstandingCount = max(s.maxOutstandingCount*3/4, minOutstandingRepairs)
-			} else {
-				s.maxOutstandingCount = min(s.maxOutstandingCount+1, maxOutstandingRepairs)
-			}
+			s.recordRepair(startedAt, s.config.GetElapsed())
 			if s.maxOutstandingCount < shardRepairBatch && s.config.AwaitsEvidence() {
 				s.resumeAt = s.config.GetElapsed() + congestionPause
 			}
@@ -199,6 +195,16 @@ func (s *ShardRepair) startRepairs() {
 				s.active = slices.Delete(s.active, position, position+1)
 			})
 		})
+	}
+}
+
+// recordRepair adjusts maxOutstandingCount. Concurrent repairs are slow for one cause, so they lower it only once, in proportion to their delay.
+func (s *ShardRepair) recordRepair(startedAt, now time.Duration) {
+	switch duration := now - startedAt; {
+	case duration <= maxRepairTime:
+		s.maxOutstandingCount = min(s.maxOutstandingCount+1, maxOutstandingRepairs)
+	case startedAt >= s.decreasedAt:
+		s.maxOutstandingCount, s.decreasedAt = max(int(time.Duration(s.maxOutstandingCount)*maxRepairTime/(2*duration)), minOutstandingRepairs), now
 	}
 }
 
