@@ -45,6 +45,7 @@ type Claim struct {
 	client      string
 	expiresAtMs int64
 	encoded     []byte
+	isQuery     bool
 	// answeredIndex is set if the log already has the claim's entry.
 	answeredIndex *uint64
 }
@@ -57,6 +58,7 @@ func (s *ClaimSubmitter) PrepareClaim(signed *pb.SignedClaim) (*Claim, error) {
 		return nil, ErrCatchingUp
 	}
 	claim := &Claim{client: signed.GetClaim().GetClient(), expiresAtMs: signed.GetExpiresAtMs(), encoded: signing.Marshal(signed)}
+	claim.isQuery = signed.GetClaim().GetKind() == pb.ClaimKind_CLAIM_KIND_QUERY
 	inspected := ledger.InspectClaims(s.config.Finalized.GetGovernance().Log, claim.encoded)[0]
 	if errors.Is(inspected.Err, ledger.ErrClaimant) {
 		return nil, fmt.Errorf("%w: %w", ErrPermission, inspected.Err)
@@ -140,9 +142,13 @@ func (s *ClaimSubmitter) reserveDiskSpace(claim *Claim) error {
 	}
 	reservedBytes := s.reservedBytesByClient[claim.client]
 	costBytes := uint64(2*len(claim.encoded) + claimOverheadBytes) // The block and the entry each hold the claim.
-	if reservedBytes*uint64(len(s.config.Log.Validators))+costBytes > usage.ReserveBytes {
+	reserveBytes := usage.ReserveBytes
+	if claim.isQuery { // A client that polls must still be able to acquire its claim and to record the result.
+		reserveBytes /= 2
+	}
+	if reservedBytes*uint64(len(s.config.Log.Validators))+costBytes > reserveBytes {
 		return fmt.Errorf("%w: its hot window of %d bytes is full, and client %q has no share left of the remaining reserve of %d bytes",
-			ErrUnavailable, usage.LimitBytes, claim.client, usage.ReserveBytes)
+			ErrUnavailable, usage.LimitBytes, claim.client, reserveBytes)
 	}
 	s.reservedBytesByClient[claim.client] += costBytes
 	return nil
