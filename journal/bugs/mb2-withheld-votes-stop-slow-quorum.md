@@ -23,7 +23,7 @@ Also, every seventh term was long. With 7 or 14 validators, the same one or two 
 Commits can resume up to 16 s later than promised if all of this holds:
 
 1. Fourteen terms have failed before the heal, and each validator that heals was prompt at some time during the last seven or more of them.
-2. Fewer than `f` honest validators beyond a quorum run: at most 46 of 64.
+2. Fewer than `f-1` honest validators beyond a quorum run: at most 46 of 64.
 3. At least two validators lie. One leads the extended term, and the others answer no probe.
 
 `TestSecondHealEndsAnExtendedTermOfALiar` shows it as an expected failure, with 12.9 s.

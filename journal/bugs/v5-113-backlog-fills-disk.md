@@ -27,13 +27,24 @@ The first budget was 0 above 15/16. The simulator then evicted nothing until nea
 `TestBacklogKeepsTheDiskWithinTheHotWindow`, with and without a restart. `TestUndecidedProposalDoesNotFillTheWindow` is the twin.
 `scale/burst-with-slow-judges-fills-disk` and `scale/restart-with-backlog-fills-disk` now peak at 115 MiB of the permitted 144.
 
-## What remains
+## What that left
 
-Admission reserves no room for the votes and entries of a backlog. In a simulated window of 2 MiB, the blocks with the votes of 47 pending proposals took the directory to 1.4 times the window. The test therefore uses 16 MiB, and `TestVotesOfABacklogKeepTheDiskWithinTheHotWindow` is expected to fail.
-A disk that something else has filled still does not open until space is freed.
+Admission reserves no room for the votes and entries of a backlog. In a simulated window of 2 MiB, the blocks with the votes of 47 pending proposals took the directory to 1.4 times the window. The test therefore uses 16 MiB, and `TestVotesOfABacklogKeepTheDiskWithinTheHotWindow` failed.
+A disk that something else had filled did not open until space was freed.
 
 ## A failed attempt at the remainder
 
 The [rotation of a backlog](v5-194-waiting-backlog-stops-eviction.md) was tried with an eighth of decided history instead of a quarter. The peak of that test went from 2.94 to 2.99 MB.
 The growth is not in the votes' own bytes. The 55 decisions trickle in over 20 s, in which 560 blocks add 1.1 MB, and the window has 0.5 MB left. So a reserve per proposal would have to cover an unknown time.
-Limiting pending shards to half of the window at admission should leave the rotation enough room. It was not built.
+Limiting pending shards to half of the window at admission gave 2.45 MB, against a limit of 2.36. Each step of the rotation then awaits a seal, while the blocks add as much as it frees.
+
+## The fix of the remainder
+
+**Admission.** Undecided shards get 3/8 of the window, and one domain 30% (`load/diskbacklog.go`). Such a backlog can be copied in one step. `TestVotesOfABacklogKeepTheDiskWithinTheHotWindow` passes.
+Its loop now stops adding requests while eight are refused, because thousands of retries took minutes. In `TestBacklogKeepsTheDiskWithinTheHotWindow`, the peers now have larger windows, so that the backlog still takes 3/4 of the measured one.
+
+**A full disk.** Eviction needed a manifest, and so a write. Each manifest now names the partitions that could go at any time. After a session has failed with `ENOSPC`, `storage.FreeDiskSpace` deletes the oldest of those, and the next start infers that from its missing first segment.
+A reserve file was rejected: the first failure would use it up, perhaps while the object stores are still down.
+`TestFullDiskOpensAfterEvictingArchivedHistory` shows it, and `TestFullDiskKeepsHistoryThatMayNotBeEvicted` is the twin. With four processes whose disks another file filled completely, all 20 further proposals committed, the slowest in 2 s, and `audit` passed.
+
+**Cost.** A backlog beyond 30% of the window is refused. A full disk costs a restart of the replica for each eighth of the window. If no closed partition is archived, nothing may be deleted, and the operator must free space. A read-only validator deletes nothing.

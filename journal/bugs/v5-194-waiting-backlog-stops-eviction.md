@@ -28,4 +28,14 @@ Copying regardless was V5-113, which filled the disks. Its tests pass unchanged.
 **Test.** `TestLargeUndecidedBacklogDoesNotStopEviction`, which also checks the disk.
 
 **Cost.** Such a backlog is written again once per pass, at most three times the decided data, and admission pauses while a step awaits its seal.
-Pending shards of over 5/8 of the window fill it, and the other domains then wait (`TestBacklogOfOverFiveEighthsOfTheWindowIsCopiedByPartition` is expected to fail). By reading, so does a burst that puts over 5/16 of the window between two snapshots, because a partition ends only at one.
+
+## Larger backlogs and bursts
+
+Pending shards of over 5/8 of the window still filled it, and so did a burst of over 5/16 between two snapshots, whose one partition had no room for its copy.
+
+**Fix.** [Admission](v5-113-backlog-fills-disk.md#the-fix-of-the-remainder) limits the backlog, and leaves room for other domains. Peers with larger windows can still exceed that, so the rotation now runs while an eighth of the window is decided.
+A partition that exceeds its size by a quarter ends with a repeated snapshot.
+
+**Tests.** `TestBacklogOfOverFiveEighthsOfTheWindowIsCopiedByPartition`, `TestBurstBetweenTwoSnapshotsIsDividedIntoPartitions` and `TestBacklogOfOneDomainLeavesRoomForAnother`.
+
+**Cost.** Beside larger windows, a backlog can be written up to six times per decided byte.

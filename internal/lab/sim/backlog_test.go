@@ -2,11 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // checkDiskDuringBacklog fills 3/4 of the hot window with proposals whose judges take longer than the settlement of a partition.
@@ -15,7 +18,10 @@ func (s *simulation) checkDiskDuringBacklog(hotBytes uint64, isRestarted bool) e
 	n := s.nodes[0]
 	s.bundleShape = workload.Incompressible
 	for n.getArchiveStatus().GetHotBytes() < hotBytes*3/4 {
-		s.submit(requestOptions{})
+		// The retries of refused requests keep the ingresses at their limit, so further requests would only slow the simulation.
+		if refused := slices.DeleteFunc(slices.Clone(s.requests), func(r *request) bool { return r.receipt != nil || r.lastError == nil }); len(refused) < 8 {
+			s.submit(requestOptions{})
+		}
 		s.runFor(20 * time.Millisecond)
 	}
 	if isRestarted {
@@ -37,7 +43,8 @@ func TestBacklogKeepsTheDiskWithinTheHotWindow(t *testing.T) {
 			runScenario(t, func(s *simulation) {
 				const hotBytes = 8 * tinyHotBytes // The blocks with the backlog's votes would fill a smaller window.
 				s.createGrowingCluster(committee{validatorCount: 4, retention: longRetention}, 0)
-				applyFault(s.nodes, func(n *node) { n.hotBytes = hotBytes }, nil)
+				applyFault(s.nodes, func(n *node) { n.hotBytes = 4 * hotBytes }, nil) // Their ingresses admit a backlog that node 0 would refuse.
+				s.nodes[0].hotBytes = hotBytes
 				s.startUntilCommit()
 				require.NoError(t, s.checkDiskDuringBacklog(hotBytes, isRestarted))
 				s.runUntilAnswered()
@@ -95,4 +102,23 @@ func (s *simulation) checkEvictionBesideBacklog(backlogBytes, minEvictedIndex ui
 			s.failf("%v lacks the shard of entry %d", n, entry.GetIndex())
 		}
 	}
+}
+
+// The window holds about 13 s of this load, and four evidence timeouts are 40 s.
+func TestWindowBelowFourEvidenceTimeoutsKeepsAdmittingAndKeepsUnorderedShards(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.createGrowingCluster(committee{validatorCount: 4, retention: longRetention, evidenceTimeoutMs: 10_000}, 0)
+		applyFault(s.nodes, func(n *node) { n.hotBytes = 2 * tinyHotBytes }, nil)
+		s.startUntilCommit()
+		n, root := s.nodes[0], signing.Hash("unordered")
+		n.process.store.AppendShard(&pb.Shard{ShardRoot: root[:], Data: []byte("a ballot in flight may acknowledge this")})
+		s.bundleShape = workload.Incompressible
+		defer s.startSteadyLoad(archiveLoadInterval / 2)()
+		for end := s.now + 35*time.Second; s.now < end; s.runFor(100 * time.Millisecond) {
+			require.NoError(t, n.process.replica.GetIngress().CheckCapacity())
+		}
+		if _, err := n.process.store.GetShard(root); err != nil || n.getArchiveStatus().GetFirstHotIndex() == 0 {
+			s.failf("GetShard returns %v and the status is {%v}, expected the unordered shard and an eviction", err, n.getArchiveStatus())
+		}
+	})
 }

@@ -53,6 +53,8 @@ type committee struct {
 	hasShippedPolicies bool
 	// acceptsAnyApproval replaces all obligations by one that any approval item meets, so that unattested evidence reaches the judges.
 	acceptsAnyApproval bool
+	// evidenceTimeoutMs, if not 0, replaces that of shrinkArchive.
+	evidenceTimeoutMs int64
 	// hasFloodingClient registers floodingClientName.
 	hasFloodingClient bool
 	// colludingClientCount registers the first results of getColludingClient.
@@ -130,6 +132,7 @@ func (c committee) getFixture() *genesistest.Fixture {
 			}
 			if c.retention > 0 {
 				shrinkArchive(configuration.Parameters, c.retention)
+				configuration.Parameters.EvidenceTimeoutMs = cmp.Or(c.evidenceTimeoutMs, configuration.Parameters.GetEvidenceTimeoutMs())
 			}
 			if c.hasLongIdempotency {
 				configuration.Parameters.Archive.IdempotencyWindowMs = time.Hour.Milliseconds()

@@ -49,7 +49,7 @@ func TestCommitsResumeWithinTenSecondsWithALongRoundTrip(t *testing.T) {
 	})
 }
 
-// The window holds less than six evidence timeouts of this load.
+// The window holds 3 s of this load, which is less than two early seals take.
 func TestWindowBelowSixEvidenceTimeoutsKeepsAdmitting(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4, retention: longRetention})
@@ -66,6 +66,6 @@ func TestWindowBelowSixEvidenceTimeoutsKeepsAdmitting(t *testing.T) {
 func TestVotesOfABacklogKeepTheDiskWithinTheHotWindow(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4, retention: longRetention})
-		knownbug.ExpectFailure(t, "V5-113", s.checkDiskDuringBacklog(tinyHotBytes, false), "bytes of disk")
+		require.NoError(t, s.checkDiskDuringBacklog(tinyHotBytes, false))
 	})
 }

@@ -109,6 +109,16 @@ func (s *Service) Release(attemptID signing.Digest) {
 	s.tombstones.current[attemptID] = released
 }
 
+// ListHeldShardRoots returns, in no order, the root of each record's appended shard. This validator may acknowledge those without another append.
+func (s *Service) ListHeldShardRoots() (roots []signing.Digest) {
+	for _, r := range s.records {
+		if r.hasShard {
+			roots = append(roots, signing.Digest(r.encoding.GetShardRoot()))
+		}
+	}
+	return roots
+}
+
 // ensureRecord returns the attempt's record. It charges a new one to account.
 func (s *Service) ensureRecord(attemptID signing.Digest, account int) *record {
 	r := s.records[attemptID]

@@ -79,7 +79,8 @@ func (in *Ingress) AcquireTicket(client string, bundleBytes int64, timeout time.
 // reserveCapacity charges an admission to the client that signed it.
 func (in *Ingress) reserveCapacity(admitted *admission) error {
 	client := getClient(admitted.attempt)
-	err := cmp.Or(in.checkCapacity(), in.config.BlockSpace.CheckClient(client))
+	err := cmp.Or(in.checkCapacity(), in.config.BlockSpace.CheckClient(client),
+		in.monitor.diskBacklog.CheckDomain(string(admitted.attempt.GetPolicyDigest()), in.config.Store.GetWindowUsage().LimitBytes))
 	switch {
 	case err != nil:
 	case admitted.Ticket == nil:
@@ -123,7 +124,7 @@ func (in *Ingress) checkCapacity() error {
 func (in *Ingress) checkWindow() error {
 	if usage := in.config.Store.GetWindowUsage(); usage.IsFull {
 		return fmt.Errorf("%w: its hot window of %d bytes is full of data that is not archived yet, is within the idempotency window, "+
-			"or was written since the last snapshot or within four times evidence_timeout_ms of it",
+			"belongs to undecided proposals, or was written since the last snapshot",
 			ErrUnavailable, usage.LimitBytes)
 	}
 	return nil

@@ -20,6 +20,9 @@ import (
 // minProposalBytes is the memory that a further pending proposal is assumed to take at least.
 const minProposalBytes = 48 << 10
 
+// shardOverheadBytes covers the proof, the root and the index key that are stored with a shard.
+const shardOverheadBytes = 512
+
 const defaultCoreCount = 4
 
 // contentSizeTimeout is the time after an attempt's storage for which the monitor polls the size of its bundle.
@@ -32,6 +35,8 @@ type pendingAttempt struct {
 	storedAt   time.Duration
 	// bundleBytes is the packed size, or the uncompressed size if that is known and larger. Readers hold the latter until they vote.
 	bundleBytes int
+	// diskBytes is what the attempt takes of the hot window until it is decided.
+	diskBytes int64
 	// isOwn means that the attempt counts toward this validator's max_pending_per_ingress.
 	isOwn bool
 }
@@ -50,6 +55,7 @@ type loadMonitor struct {
 	// pending holds the available attempts. No faulty ingress can add one without a client's signature and evidence.
 	pending      map[signing.Digest]pendingAttempt
 	pendingBytes int64
+	diskBacklog  load.DiskBacklog
 	sample       load.Sample
 	sampledAt    time.Duration
 	// lastStoredAt is the time at which the cluster last stored an attempt.
@@ -155,6 +161,7 @@ func (m *loadMonitor) addPending(attempt *ledger.Attempt) {
 		m.pending[attempt.ID] = pendingAttempt{
 			Attempt: attempt.Header, proposalID: attempt.ProposalID, storedAt: m.config.GetElapsed(),
 			bundleBytes: int(attempt.Header.GetEncoding().GetPackedSize()), isOwn: attempt.GetIngresses().Contains(m.config.Self),
+			diskBytes: int64(attempt.Header.GetEncoding().GetPackedSize())/int64(m.config.Log.Committee.GetFaultTolerance()+1) + shardOverheadBytes,
 		}
 		m.unsizedIDs = append(m.unsizedIDs, attempt.ID)
 		m.countPending(m.pending[attempt.ID], 1)
@@ -168,6 +175,7 @@ func (m *loadMonitor) removePending(id signing.Digest) {
 
 func (m *loadMonitor) countPending(attempt pendingAttempt, change int) {
 	m.pendingBytes += int64(change * attempt.bundleBytes)
+	m.diskBacklog.AddBytes(string(attempt.GetPolicyDigest()), int64(change)*attempt.diskBytes)
 	m.controller.AddPending(getClient(attempt.Attempt), int64(attempt.bundleBytes), attempt.isOwn, change)
 }
 

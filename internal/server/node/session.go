@@ -51,6 +51,9 @@ func (n *node) superviseSessions(ctx context.Context) error {
 			return err
 		}
 		n.logger.Error("replica stopped", "error", err, "retry_in", reopenInterval)
+		if isDiskFull(err) && !n.config.IsReadOnly {
+			n.freeDiskSpace()
+		}
 		select {
 		case <-time.After(reopenInterval):
 		case <-ctx.Done():
@@ -59,8 +62,19 @@ func (n *node) superviseSessions(ctx context.Context) error {
 	}
 }
 
-func isDiskFailure(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || storage.IsReadFault(err)
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+func isDiskFailure(err error) bool { return isDiskFull(err) || storage.IsReadFault(err) }
+
+// freeDiskSpace runs between two sessions. Ordinary eviction needs an open store, which a full disk prevents.
+func (n *node) freeDiskSpace() {
+	if count, err := storage.FreeDiskSpace(n.getStoreOptions()); err != nil {
+		n.logger.Error("evicting from the full disk failed", "error", err)
+	} else if count > 0 {
+		n.logger.Warn("evicted archived history early because the disk is full; lower hot_window_bytes or free space", "segment_count", count)
+	}
 }
 
 // runSession returns the reason for the session's end, after it has released all its resources.
@@ -100,7 +114,7 @@ func (n *node) runSession(ctx context.Context) error {
 		Bucket: bucket, ArchiveOptions: n.config.Archive.getOptions(),
 		SafetyFile: safetyFile, WatermarkMemory: n.watermarkMemory, IsReadOnly: n.config.IsReadOnly,
 		Scheduler: loop, Network: blockstream.WrapNetwork(peerTransport), CoreCount: runtime.GOMAXPROCS(0), HasSingleCore: runtime.GOMAXPROCS(0) == 1,
-		GetRoundTrip: peerTransport.GetRoundTrip,
+		GetRoundTrip: peerTransport.GetRoundTrip, IsReceivingBulk: peerTransport.IsReceivingBulk,
 		Fail: func(err error) {
 			loop.Stop()
 			endSession(err)
@@ -127,11 +141,15 @@ func (n *node) runSession(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-func (n *node) openStore() (*storage.Store, *storage.Recovered, error) {
-	store, recovered, err := storage.Open(storage.Options{
+func (n *node) getStoreOptions() storage.Options {
+	return storage.Options{
 		FS: n.fileSystem, Directory: n.config.DataDirectory, LogID: n.log.ID, Validator: n.log.GetMemberNumber(n.record.GetName()), Logger: n.logger,
 		HotBytes: n.config.Archive.HotWindowBytes, ObserveSync: n.observers.ObserveSync,
-	})
+	}
+}
+
+func (n *node) openStore() (*storage.Store, *storage.Recovered, error) {
+	store, recovered, err := storage.Open(n.getStoreOptions())
 	if err != nil {
 		return nil, nil, fmt.Errorf("open data_directory %s: %w", n.config.DataDirectory, err)
 	}

@@ -41,7 +41,7 @@ func (r *Replica) finalizeBlock(id signing.Digest, block *pb.Block) {
 	executed := r.executor.Finalize(id, block)
 	result := executed.Result
 	r.archiver.publishCatalog()
-	r.archiver.settlePartitions()
+	r.archiver.settlePartitions(result, r.evidence.ListHeldShardRoots)
 	r.mempool.HandleFinalized(block, executed)
 	r.ingress.ChargeBlockSpace(executed.Batch, result)
 	r.actions.HandleFinalized(result)

@@ -37,7 +37,9 @@ func (s *Store) AppendSafety(state *pb.SafetyState) {
 }
 
 // AppendShard buffers a shard. It replaces any earlier shard with the same root.
-func (s *Store) AppendShard(shard *pb.Shard) {
+func (s *Store) AppendShard(shard *pb.Shard) { s.appendShard(shard, false) }
+
+func (s *Store) appendShard(shard *pb.Shard, isCopy bool) {
 	root, err := signing.DecodeDigest(shard.GetShardRoot())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -48,6 +50,17 @@ func (s *Store) AppendShard(shard *pb.Shard) {
 	appended := s.appendMessage(kindShard, root, shard)
 	s.putRecordKey(keyShard, root, appended)
 	s.recentRecords.putLocation(root, appended)
+	if s.appendedRoots != nil && !isCopy {
+		s.appendedRoots = append(s.appendedRoots, root)
+	}
+}
+
+// TakeAppendedShardRoots returns the roots of the calls of AppendShard since its previous call. It does not block.
+func (s *Store) TakeAppendedShardRoots() (roots []signing.Digest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	roots, s.appendedRoots = s.appendedRoots, []signing.Digest{}
+	return roots
 }
 
 // AppendRationale buffers a judge's free text under its digest.

@@ -36,7 +36,7 @@ func (s *Store) CopyShardsForward(number uint32, roots []signing.Digest) (isCopi
 	s.mutex.Unlock()
 	for _, root := range copied {
 		if shard, err := s.GetShard(root); err == nil {
-			s.AppendShard(shard)
+			s.appendShard(shard, true)
 		} else if !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrCorrupt) {
 			return false, err
 		}
@@ -62,12 +62,12 @@ func (s *Store) getCopyBudget(next partition) uint64 {
 }
 
 // getRotationBudget returns the bytes that may be copied to evict the oldest partition alone, however little that frees. A backlog that does not fit
-// twice thus moves behind the decided history, one partition at a time. That must free a quarter of the window in the end, and
+// twice thus moves behind the decided history, one partition at a time. That must free an eighth of the window in the end, and
 // the files must stay within 17/16 of it. The caller holds s.mutex.
 func (s *Store) getRotationBudget(next partition, pendingBytes uint64) uint64 {
 	position, eighthBytes := s.window.countTrimmed(), s.hotBytes/partitionsPerWindow
 	if s.window.Partitions[position].Number+1 != next.Number || s.isEvictionSuspended || !s.exceedsWindow(position, evictionThreshold) ||
-		s.getUsedBytes(position) < pendingBytes+2*eighthBytes {
+		s.getUsedBytes(position) < pendingBytes+eighthBytes {
 		return 0
 	}
 	maxBytes := s.hotBytes + eighthBytes/2

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -38,5 +37,28 @@ func TestBacklogOfOverHalfOfTheWindowIsCopiedByPartition(t *testing.T) {
 }
 
 func TestBacklogOfOverFiveEighthsOfTheWindowIsCopiedByPartition(t *testing.T) {
-	knownbug.ExpectFailure(t, "V5-194", copyFirstPartition(t, 5), "not copied")
+	require.NoError(t, copyFirstPartition(t, 5))
+}
+
+func TestBurstBetweenTwoSnapshotsIsDividedIntoPartitions(t *testing.T) {
+	const shardBytes, shardCount = 16 << 10, 32
+	h, options := newHistory(1), makeOptions(vfs.NewMem(), OpenMemoryIndex)
+	options.HotBytes = 2 * shardCount * shardBytes
+	store, _ := openStore(t, options)
+	h.appendRound(store, 1)
+	h.finalizeBlock(store, 1)
+	require.NoError(t, h.saveSnapshot(store, 1))
+	for index := range uint64(shardCount) {
+		root := makeDigest("burst", index)
+		store.AppendShard(&pb.Shard{ShardRoot: root[:], Data: make([]byte, shardBytes)})
+		require.NoError(t, errors.Join(store.Sync(), store.Flush()))
+	}
+	require.NoError(t, store.Close())
+	store, _ = openStore(t, options)
+	if count := len(store.ListUnsettledPartitions()); count < 3 {
+		t.Errorf("half of the window is in %d closed partitions, expected at least 3", count)
+	}
+	for index := range uint64(shardCount) {
+		require.Value(store.GetShard(makeDigest("burst", index)))
+	}
 }

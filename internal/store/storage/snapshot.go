@@ -27,7 +27,7 @@ func (s *Store) SaveSnapshot(height, logSize uint64, parts [][]byte) error {
 }
 
 // reclaimSpace saves the latest snapshot again if the hot window cannot wait for the next one.
-// One manifest trims a partition, and the following one lets removeEvicted delete its files.
+// One manifest ends or trims a partition, and the following one lets removeEvicted delete its files.
 func (s *Store) reclaimSpace() error {
 	if !s.snapshotMutex.TryLock() { // The next call of Flush repeats the check.
 		return nil
@@ -49,10 +49,10 @@ func (s *Store) isReclaimDue() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	w := &s.window
-	if len(s.snapshots.currentParts) == 0 || !s.exceedsReclaimThreshold() {
+	if len(s.snapshots.currentParts) == 0 {
 		return false
 	}
-	return w.RemovedBytes < w.getTrimmedBytes() || s.isTrimDue() && w.precedesScan(s.snapshots.current)
+	return s.isRotationOverdue() || s.exceedsReclaimThreshold() && (w.RemovedBytes < w.getTrimmedBytes() || s.isTrimDue() && w.precedesScan(s.snapshots.current))
 }
 
 func (s *Store) writeSnapshot(height, logSize uint64, parts [][]byte) error {
@@ -107,7 +107,7 @@ func (s *Store) captureManifest(height, logSize uint64) (*manifest, error) {
 			captured.ScanStart = min(captured.ScanStart, block.address)
 		}
 	}
-	if height > s.snapshots.current.Height {
+	if height > s.snapshots.current.Height || s.isRotationOverdue() {
 		s.rotatePartition()
 	}
 	s.advanceWindow(captured)

@@ -92,6 +92,7 @@ type Store struct {
 	dissents            dissentSet
 	keys                keyBuffer
 	recentRecords       recentRecords
+	appendedRoots       []signing.Digest // nil before the first TakeAppendedShardRoots
 	keyScratch          indexKey
 	entryGaps           gapSet
 	blockGaps           gapSet

@@ -58,6 +58,8 @@ type window struct {
 	Evicted partition `json:"evicted"`
 	// FirstUntrimmed is the number of the first partition with log segments. Any earlier one has only its keys and slots.
 	FirstUntrimmed uint32 `json:"first_untrimmed,omitempty"`
+	// FirstRequired is the number of the first partition whose log segments FreeDiskSpace must keep, as of the manifest.
+	FirstRequired uint32 `json:"first_required,omitempty"`
 	// RemovedBytes is at most the store's byte count at the start of the first log segment whose file exists.
 	RemovedBytes uint64 `json:"removed_bytes,omitempty"`
 }
@@ -237,7 +239,7 @@ func (s *Store) GetWindowUsage() WindowUsage {
 	}
 	end := partitions[pinned].End
 	usage.NeedsSeal = usage.IsFull && pinned == len(partitions)-1 || (usage.IsFull || s.exceedsWindow(pinned, sealThreshold)) && end != nil && !s.isSealed(*end)
-	// A partition ends only at a snapshot, and would otherwise grow until it pins the whole window.
+	// A partition ends only with a manifest, which needs a first snapshot. It would otherwise grow until it pins the whole window.
 	usage.NeedsSeal = usage.NeedsSeal || s.storedBytes-partitions[len(partitions)-1].FirstByte > s.hotBytes/partitionsPerWindow*3/2
 	// Archived data also stays until a snapshot covers it, and the interval of snapshots is not bounded in bytes.
 	if uncovered := slices.IndexFunc(partitions[trimmedCount:pinned], func(p partition) bool { return !s.snapshotEnd.contains(*p.End) }); uncovered >= 0 {
@@ -279,6 +281,11 @@ func (s *Store) rotatePartition() {
 	}
 }
 
+// isRotationOverdue reports whether the open partition cannot wait for the next snapshot. getRotationBudget has no room for a much larger one.
+func (s *Store) isRotationOverdue() bool {
+	return s.storedBytes-s.window.Partitions[len(s.window.Partitions)-1].FirstByte > s.hotBytes/partitionsPerWindow*5/4
+}
+
 func (s *Store) isIrreplaceable(position int) bool {
 	return max(s.window.getStart(position).Height, s.archived.Height) < s.irreplaceableHeight
 }
@@ -316,6 +323,7 @@ func (s *Store) advanceWindow(captured *manifest) {
 	for w.countTrimmed() > 0 && w.LowWatermark.contains(*w.Partitions[0].End) {
 		w.Evicted, w.Partitions = w.Partitions[0], w.Partitions[1:]
 	}
+	w.FirstRequired = s.findFirstRequired(captured)
 	captured.Window = *w
 }
 

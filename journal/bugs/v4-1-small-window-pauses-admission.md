@@ -1,0 +1,18 @@
+# V4-1: a small hot window paused admission for four evidence timeouts
+
+Found by a model that tested overload.
+
+**Symptom.** If the window held less than about 60 s of writes, it filled with archived data, and admission paused for up to 40 s.
+
+**Cause.** A closed partition was settled only after four evidence timeouts, because a ballot in flight may acknowledge a shard that the ledger does not list yet.
+
+**Fix.** The settler remembers each shard from that period that no finalized entry or rationale bundle names. Once a quarter of the window is pinned, it copies those forward and settles at once. So each such shard still stays for four timeouts.
+It also copies the shards of all records of the evidence service, because the decision of another attempt with the same bundle removes their root from that list.
+
+**What failed.** Starting at half of the window settled four partitions together, and the window filled before their seal. Counting the copies as recent appends made them grow with each settlement.
+
+**Test.** `TestWindowBelowFourEvidenceTimeoutsKeepsAdmittingAndKeepsUnorderedShards`, whose window holds 12 s of writes.
+
+**Cost.** One map entry per undecided shard, and the copies.
+
+**Remains.** Data can go only after a seal and a snapshot, and early seals are 2 s apart. A window that holds 3 s of writes still fills (`TestWindowBelowSixEvidenceTimeoutsKeepsAdmitting`, expected to fail). A bounded disk must refuse what exceeds its rate of eviction.
