@@ -28,6 +28,8 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [L19](l19-export-hides-commits.md) | Closed | a damaged, foreign or edited export hid commits |
 | [L20](l20-canceled-submission.md) | Closed | A canceled submission kills a validator |
 | [L21](l21-agent-without-probe.md) | Open | a repaired agent that cannot answer the probe stays failed (open) |
+| [L22](l22-stalled-uploads-exclude-clients.md) | Closed | stalled uploads excluded other clients' large bundles |
+| [L23](l23-long-round-trip.md) | Open | with a long round trip, faulty leaders stop commits for over 10 s |
 | [L24](l24-minimum-and-budget.md) | Closed | a change committed whose honest rejections exceeded a lineage's budget |
 | [L26](l26-uncounted-draw.md) | Open | liars together with lost disks can give an uncounted draw (open) |
 | [L27](l27-history-exceeds-limit.md) | Closed | the history of writes exceeded its limit |
@@ -37,8 +39,11 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [L46](l46-snapshot-without-proof.md) | Closed | a snapshot replaced a damaged log without a proof |
 | [L47](l47-damaged-validator-adopts-second-history.md) | Closed | a damaged validator adopted a second history |
 | [L48](l48-small-hot-window-stops-commits.md) | Closed | validators with a smaller hot window stopped for good |
+| [MB2](mb2-withheld-votes-stop-slow-quorum.md) | Closed | liars that withheld their votes stopped a slow quorum for good |
 | [OA8](oa8-backup-serves-redacted-item.md) | Closed | a read-only backup served a redacted item |
 | [P1](p1-vote-precedes-its-rationale.md) | Open | a rationale is lost with its author's disk just after the vote |
+| [P24](p24-long-block-interval.md) | Closed | a long block interval broke the 10 s |
+| [V4-1](v4-1-small-window-pauses-admission.md) | Open | a small hot window paused admission for four evidence timeouts |
 | [V4-5](v4-5-claim-without-result.md) | Closed | an interrupted `apply` left a claim without a result |
 | [V4-7](v4-7-null-variable.md) | Closed | A null variable counted as an unknown value |
 | [V4-17](v4-17-rewording.md) | Closed | rewording gave a client 128 draws |
@@ -166,7 +171,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-110](v5-110-escalation-not-announced-or-listed.md) | Closed | An open escalation was never announced, or not listed |
 | [V5-111](v5-111-ordinary-files-refused.md) | Closed | ordinary files were refused without their cause |
 | [V5-112](v5-112-lookups-stop-commits.md) | Closed | one client's lookups stopped all commits |
-| [V5-113](v5-113-backlog-fills-disk.md) | Open | a backlog doubled the data on disk |
+| [V5-113](v5-113-backlog-fills-disk.md) | Closed | a backlog doubled the data on disk |
 | [V5-114](v5-114-overload-of-links.md) | Open | an overload of the links stopped all commits |
 | [V5-115](v5-115-unsealed-entries-never-arrive.md) | Closed | a returning validator never got the unsealed entries |
 | [V5-116](v5-116-catch-up-waits-for-silent-peers.md) | Open | catching up waited for dead and silent peers |
@@ -234,7 +239,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-191](v5-191-second-replacement-never-finishes.md) | Closed | the second replacement of one index never finished its handover |
 | [V5-192](v5-192-backup-ignores-old-anchor.md) | Closed | a read-only validator ignored the deletions in its anchor of release 0.4 |
 | [V5-193](v5-193-second-recovery-hides-redaction.md) | Closed | a second run of `recover` was silent about a redaction that one store records |
-| [V5-194](v5-194-waiting-backlog-stops-eviction.md) | Open | the backlog of a waiting domain stopped all other domains |
+| [V5-194](v5-194-waiting-backlog-stops-eviction.md) | Closed | the backlog of a waiting domain stopped all other domains |
 | [V5-195](v5-195-hold-record-taken-for-header.md) | Closed | A hold record without its resource was taken for a header |
 | [V5-196](v5-196-case-error-occupies-judge-slot.md) | Closed | An error on a case occupied a judge slot for 5 s |
 | [V5-197](v5-197-unanswered-mcp-handshake.md) | Closed | One unanswered `initialize` blocked all writes to an MCP server |
@@ -269,7 +274,10 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-271](v5-271-javascript-claim-after-rotation.md) | Closed | after a key rotation, the JavaScript gate used up an authorization without passing |
 | [V5-272](v5-272-format-refuses-caught-up-data.md) | Closed | `format --from-data` refused a validator that had regained the whole log |
 | [V5-273](v5-273-owner-approves-own-grant.md) | Closed | An owner's approval covered a grant to herself |
-| [V5-274](v5-274-overload-test-depends-on-seed.md) | Open | a simulator test of slow evidence depended on its seed |
+| [V5-274](v5-274-overload-test-depends-on-seed.md) | Closed | a simulator test of slow evidence depended on its seed |
+| [V5-320](mb2-withheld-votes-stop-slow-quorum.md#v5-320) | Open | liars can keep an extended term after a second heal |
+| [V5-321](v5-118-slow-link-catch-up.md#v5-321-one-liar-set-the-timeout) | Closed | one liar set the timeout of block requests |
+| [V5-322](v5-322-queries-use-claim-reserve.md) | Closed | polling queries used up a client's reserve of a full hot window |
 | [V5-290](v5-290-attestor-restricts-outside-scope.md) | Closed | an attestor placed a restriction outside its scope |
 | [V5-291](v5-291-waiver-skips-pending-proposals.md) | Closed | after a change of the operators, a waiver left pending proposals without a decision |
 | [V5-292](v5-292-upgrade-under-fast-clocks.md) | Closed | an upgrade after fast clocks made the gate deny all dependent evidence |
@@ -302,7 +310,7 @@ Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with
 | HA6 | Partly fixed | Ballots are collected from both ends of a decision's blocks, so the blocks of an outage are not read | Expected failure |
 | N74 | Fixed | A validator whose window overflows stops following the log, unless the quorum needs it ([decision](../decisions/admission.md)) | `TestSmallHotWindowIsKeptWhileLargerOnesAdmitProposals` |
 | P23 | Open | Not reproduced | None |
-| MB2 | Open | Extending the leader timeout here would break the 10 s in a run that looks the same at first. Nothing shows that the runs stay alike forever | Expected failure |
+| MB2 | Fixed later | [Long terms are extended after two cycles of failures](mb2-withheld-votes-stop-slow-quorum.md) | `TestWithheldVotesDoNotStopASlowQuorum` |
 | N107 | Open | The change is refused with a clear cause, as before. That is no limit, because another coding could avoid it | `TestFourValidatorsThatTolerateALiarCanReplaceOne` |
 | P1 | Partly fixed | A rationale is durable 2 s after its vote, and can be lost before. A liar's rationales have a budget ([decision](../decisions/rationale-bundles.md)) | `TestUnsealedRationaleSurvivesTheLossOfItsAuthor`, `TestLiarStoresNoMoreThanItsBudgetOfRationales` |
 | N14 | Refusal | The refusal of an expired entry first advances `first_retained_index` | `TestFirstRetainedIndexPassesARefusedEntryAtOnceUnlessItIsUnexpired` |
