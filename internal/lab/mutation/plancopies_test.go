@@ -4,7 +4,7 @@ func init() {
 	mutants = append(mutants,
 		mutant{
 			"no change of an existing object is exempt",
-			[]patch{{"terraform/newobjects.go", "case !r.isCreation():", "case false:"}},
+			[]patch{{"terraform/newobjects.go", `slices.Equal(r.Change.Actions, []string{"create"}) && `, ""}},
 			"./terraform", "TestNoChangeOfAnExistingObjectIsExempt", "expected exempt = false",
 		},
 		mutant{
