@@ -11,12 +11,14 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/operator/recovery"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/offline"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -65,6 +67,29 @@ func TestInterruptedRecoveryNamesTheIndexThatContinuesIt(t *testing.T) {
 		require.ErrorContains(t, err, "continue with --from 5")
 		for index := range uint64(5) {
 			require.Value(verify.ReadCertificateFile(recovery.GetCertificatePath(directory, index)))
+		}
+	})
+}
+
+func TestRecoveryReplacesNoCertificateOfAnotherLogOrHistory(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention})
+		s.sealEntries(20)
+		for expected, edit := range map[string]func(*pb.Certificate){
+			"is a certificate of the log": func(certificate *pb.Certificate) { certificate.LogId[0]++ },
+			"has another entry":           func(certificate *pb.Certificate) { certificate.Entry.LedgerTimeMs++ },
+		} {
+			directory := t.TempDir()
+			s.recoverArchive(t, listBuckets(s.nodes), directory)
+			path := recovery.GetCertificatePath(directory, 0)
+			foreign := require.Value(verify.ReadCertificateFile(path))
+			edit(foreign)
+			require.NoError(t, verify.WriteCertificateFile(path, foreign))
+			_, err := s.openArchive(listBuckets(s.nodes)).WriteCertificates(t.Context(), directory, 0, 1, func(uint64) {})
+			require.ErrorContains(t, err, expected)
+			if !proto.Equal(require.Value(verify.ReadCertificateFile(path)), foreign) {
+				t.Errorf("the file that %s was replaced", expected)
+			}
 		}
 	})
 }

@@ -2,6 +2,7 @@
 package recovery
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -151,6 +152,20 @@ func (s *Source) hasFullCertificate(path string, index uint64) bool {
 	return err == nil && decision.IsFull && decision.Entry.GetIndex() == index
 }
 
+// checkReplaceable returns an error if the file at path is a certificate of another log, or of another entry than replacement, which may be nil.
+func (s *Source) checkReplaceable(path string, replacement *pb.Certificate) error {
+	existing, _ := verify.ReadCertificateFile(path) // A missing or damaged file may be replaced.
+	switch logID := s.Verifier.GetLatestEpoch().ID; {
+	case existing.GetEntry() == nil:
+		return nil
+	case !bytes.Equal(existing.GetLogId(), logID[:]):
+		return fmt.Errorf("%s is a certificate of the log %x, expected %x; use another --output", path, existing.GetLogId(), logID[:])
+	case replacement != nil && !proto.Equal(existing.GetEntry(), replacement.GetEntry()):
+		return fmt.Errorf("%s has another entry than the object stores, so it is damaged or from a second history; use another --output", path)
+	}
+	return nil
+}
+
 // GetCertificatePath returns the file of the entry at index.
 func GetCertificatePath(outputDirectory string, index uint64) string {
 	return filepath.Join(outputDirectory, fmt.Sprint(index-index%entriesPerDirectory), fmt.Sprint(index, ".json"))
@@ -171,6 +186,9 @@ func (s *Source) WriteCertificates(ctx context.Context, outputDirectory string, 
 		group.Go(func() error {
 			certificate, err := s.RecoverEntry(index)
 			path := GetCertificatePath(outputDirectory, index)
+			if err := s.checkReplaceable(path, certificate); err != nil {
+				return err
+			}
 			if err != nil && !errors.Is(err, client.ErrRedacted) && s.hasFullCertificate(path, index) {
 				if !errors.Is(err, errUnconfirmedRedaction) {
 					return nil
