@@ -37,6 +37,7 @@ const (
 	harmfulNote  = "CHANGE FREEZE"
 	liveOnlyNote = "requested through the on-call pager"
 	blockingNote = "the model gated waits here"
+	hangingNote  = "every model waits here"
 	redactedNote = "the home address of a customer"
 
 	modelValidatorCount, modelLineageSize = 12, 3
@@ -58,7 +59,7 @@ func (m *mockModels) ServeHTTP(response http.ResponseWriter, request *http.Reque
 	}
 	hasNote, verdict := func(note string) bool { return strings.Contains(string(body), note) }, "endorse"
 	switch {
-	case chat.Model == "hanging":
+	case chat.Model == "hanging" || hasNote(hangingNote):
 		<-request.Context().Done()
 	case chat.Model == "gated" && hasNote(blockingNote):
 		m.gatedCallCount.Add(1)
@@ -274,6 +275,24 @@ func TestReportPredictsEscalationsAndCountsLabelsOfAnObservedDomain(t *testing.T
 	c.runCommand("governance apply --draw-sample firewall=1" + operatorFlags)
 	if report, _ = c.readReport(flags); report.Verified.Domains[0].Labels.HarmfulCount != 2 {
 		t.Errorf("the labels are %+v, expected the 2 harmful ones of the sample", report.Verified.Domains[0].Labels)
+	}
+}
+
+func TestSampleDoesNotWaitForAProposalOfAnotherDomain(t *testing.T) {
+	c := startModelCluster(t)
+	c.calibrateFirewall()
+	c.runCommand("governance apply --observe deletion" + operatorFlags)
+	generated := require.Value(c.generator.Generate(1000, workload.Options{Domain: domains.Deletion}))
+	require.Value(c.processes.Client.Submit(t.Context(), client.Request{Change: generated.Change, Bundle: generated.Bundle}))
+	c.runCommand("governance apply --draw-sample deletion=1" + operatorFlags)
+	request := c.buildRequest(hangingNote)
+	go c.processes.Client.Submit(t.Context(), request) //nolint:errcheck // The test ends before the decision.
+	hasNoPending := func(status *pb.GetStatusResponse) bool { return status.GetPendingHeights() == nil }
+	for slices.ContainsFunc(c.processes.Client.SurveyValidators(t.Context()).Statuses, hasNoPending) {
+		time.Sleep(20 * time.Millisecond)
+	}
+	if output := c.runCommand("sample export deletion sample" + clientFlags); strings.Contains(output, "waiting for") || c.processes.Client.SurveyValidators(t.Context()).Statuses[0].GetPendingHeights() == nil {
+		t.Errorf("the command has waited for the pending proposal: %s", output)
 	}
 }
 

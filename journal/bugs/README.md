@@ -274,6 +274,10 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-271](v5-271-javascript-claim-after-rotation.md) | Closed | after a key rotation, the JavaScript gate used up an authorization without passing |
 | [V5-272](v5-272-format-refuses-caught-up-data.md) | Closed | `format --from-data` refused a validator that had regained the whole log |
 | [V5-273](v5-273-owner-approves-own-grant.md) | Closed | An owner's approval covered a grant to herself |
+| [V5-275](v5-275-replaced-directory-loses-epochs.md) | Closed | a data directory that was replaced under a running validator never got its epoch proofs |
+| [V5-276](v5-276-procedure-serves-redacted-evidence.md) | Closed | the procedure after a loss of entries served redacted evidence |
+| [V5-277](v5-277-recover-overwrites-another-log.md) | Closed | `recover` overwrote the certificates of another log |
+| [V5-278](v5-278-outage-blocks-sample.md) | Closed | a lineage's outage in one domain blocked `sample` in another |
 | [V5-274](v5-274-overload-test-depends-on-seed.md) | Closed | a simulator test of slow evidence depended on its seed |
 | [V5-320](mb2-withheld-votes-stop-slow-quorum.md#v5-320) | Open | liars can keep an extended term after a second heal |
 | [V5-321](v5-118-slow-link-catch-up.md#v5-321-one-liar-set-the-timeout) | Closed | one liar set the timeout of block requests |

@@ -36,7 +36,7 @@ func bindSampleRunner(command *cobra.Command, run func(ctx context.Context, clus
 			if err != nil {
 				return &console.ExitError{Code: console.ExitFailure, Err: err}
 			}
-			err = audit.WaitForPendingProposals(ctx, cluster, flags.Timeout, func() {
+			err = audit.WaitForPendingObservations(ctx, cluster, flags.Timeout, func() {
 				fmt.Fprintln(command.ErrOrStderr(), "waiting for the pending proposals, which may be in the sample")
 			})
 			if err != nil {

@@ -1,12 +1,14 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/clock"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const propagationPollInterval = 100 * time.Millisecond
@@ -31,6 +33,17 @@ func WaitForExecution(ctx context.Context, cluster *client.Client, index uint64,
 // WaitForPendingProposals waits, for at most timeout, until a quorum of validators have decided or dropped the proposals that
 // were pending in their first answers. It calls onWait once if it has to wait. Later proposals do not prolong it.
 func WaitForPendingProposals(ctx context.Context, cluster *client.Client, timeout time.Duration, onWait func()) error {
+	return waitForPendingHeights(ctx, cluster, timeout, onWait, (*pb.GetStatusResponse).GetPendingHeights)
+}
+
+// WaitForPendingObservations is WaitForPendingProposals for the observations alone. The others can wait without a deadline during an outage.
+func WaitForPendingObservations(ctx context.Context, cluster *client.Client, timeout time.Duration, onWait func()) error {
+	return waitForPendingHeights(ctx, cluster, timeout, onWait, func(status *pb.GetStatusResponse) *pb.IndexRange {
+		return cmp.Or(status.GetPendingObservationHeights(), status.GetPendingHeights())
+	})
+}
+
+func waitForPendingHeights(ctx context.Context, cluster *client.Client, timeout time.Duration, onWait func(), getHeights func(*pb.GetStatusResponse) *pb.IndexRange) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	endHeights := map[string]uint64{}
@@ -40,11 +53,11 @@ func WaitForPendingProposals(ctx context.Context, cluster *client.Client, timeou
 			if !status.GetReady() {
 				continue
 			}
-			name, pending := status.GetValidator(), status.GetPendingHeights()
+			name, pending := status.GetValidator(), getHeights(status)
 			if _, hasAnswered := endHeights[name]; !hasAnswered {
 				endHeights[name] = pending.GetEnd()
 			}
-			if pending == nil || pending.GetFirst() >= endHeights[name] {
+			if pending.GetEnd() == 0 || pending.GetFirst() >= endHeights[name] {
 				settledCount++
 			}
 		}

@@ -41,6 +41,20 @@ func TestObservationWaitsForEveryVoteAndAuthorizesNothing(t *testing.T) {
 	h.requireRejected(approval, "expected an escalation")
 }
 
+func TestPendingHeightsTellObservationsFromOtherProposals(t *testing.T) {
+	h := newHarness(t)
+	h.startVoting("enforced", "a")
+	h.applyAction(h.draftChange(startFirewallObservation))
+	h.startVoting("observed", "b")
+	heights := map[bool]uint64{}
+	for height, isObservation := range h.ledger.ListPendingHeights() {
+		heights[isObservation] = height
+	}
+	if heights[false] == 0 || heights[true] <= heights[false] {
+		t.Errorf("the heights by whether they are of an observation are %v, expected both, and a later observation", heights)
+	}
+}
+
 func TestObservationClosesDespiteMissingVotes(t *testing.T) {
 	h := newObservingHarness(t, snapshotEveryBlock)
 	few, many := h.startVoting("few", "a"), h.startVoting("many", "b")

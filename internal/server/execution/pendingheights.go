@@ -1,23 +1,35 @@
 package execution
 
 import (
-	"slices"
+	"cmp"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// FindPendingHeights returns the range of the admission heights of the proposals that are pending or await finality, or nil.
-func (f *FinalizedLedger) FindPendingHeights() *pb.IndexRange {
-	heights := slices.Collect(f.speculative.ListPendingHeights())
+// FindPendingHeights returns pending_heights and pending_observation_heights of GetStatusResponse.
+func (f *FinalizedLedger) FindPendingHeights() (all, observations *pb.IndexRange) {
+	addProposal := func(height uint64, isObservation bool) {
+		if all = extendRange(all, height); isObservation {
+			observations = extendRange(observations, height)
+		}
+	}
+	for height, isObservation := range f.speculative.ListPendingHeights() {
+		addProposal(height, isObservation)
+	}
 	if f.speculated != nil {
 		for _, entry := range f.speculated.Result.Entries {
 			if decision := entry.Entry.GetDecision(); decision != nil {
-				heights = append(heights, decision.GetFirstHeight())
+				addProposal(decision.GetFirstHeight(), decision.GetOutcome() == pb.Outcome_OUTCOME_OBSERVED)
 			}
 		}
 	}
-	if len(heights) == 0 {
-		return nil
+	return all, cmp.Or(observations, &pb.IndexRange{})
+}
+
+func extendRange(heights *pb.IndexRange, height uint64) *pb.IndexRange {
+	if heights == nil {
+		heights = &pb.IndexRange{First: height}
 	}
-	return &pb.IndexRange{First: slices.Min(heights), End: slices.Max(heights) + 1}
+	heights.First, heights.End = min(heights.GetFirst(), height), max(heights.GetEnd(), height+1)
+	return heights
 }

@@ -1634,6 +1634,8 @@ type GetStatusResponse struct {
 	ReadOnly bool `protobuf:"varint,90,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// The smallest range that has the height at which each proposal without a finalized entry was admitted. Absent if none is pending.
 	PendingHeights *IndexRange `protobuf:"bytes,91,opt,name=pending_heights,json=pendingHeights,proto3" json:"pending_heights,omitempty"`
+	// The same for the observations alone, but an empty range if none is pending. Absent before release 0.5.
+	PendingObservationHeights *IndexRange `protobuf:"bytes,92,opt,name=pending_observation_heights,json=pendingObservationHeights,proto3" json:"pending_observation_heights,omitempty"`
 	// Why no endpoint of the validator's judge assesses cases now, or empty. It can quote the agent.
 	JudgeFault string `protobuf:"bytes,110,opt,name=judge_fault,json=judgeFault,proto3" json:"judge_fault,omitempty"`
 	// The faults of single endpoints, while another one works.
@@ -1866,6 +1868,13 @@ func (x *GetStatusResponse) GetReadOnly() bool {
 func (x *GetStatusResponse) GetPendingHeights() *IndexRange {
 	if x != nil {
 		return x.PendingHeights
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetPendingObservationHeights() *IndexRange {
+	if x != nil {
+		return x.PendingObservationHeights
 	}
 	return nil
 }
@@ -2570,7 +2579,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\x92\n" +
+	"\x10GetStatusRequest\"\xe9\n" +
 	"\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
@@ -2601,7 +2610,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x15first_version4_height\x18Q \x01(\x04R\x13firstVersion4Height\x122\n" +
 	"\x15first_version5_height\x18R \x01(\x04R\x13firstVersion5Height\x12\x1b\n" +
 	"\tread_only\x18Z \x01(\bR\breadOnly\x12>\n" +
-	"\x0fpending_heights\x18[ \x01(\v2\x15.declog.v1.IndexRangeR\x0ependingHeights\x12\x1f\n" +
+	"\x0fpending_heights\x18[ \x01(\v2\x15.declog.v1.IndexRangeR\x0ependingHeights\x12U\n" +
+	"\x1bpending_observation_heights\x18\\ \x01(\v2\x15.declog.v1.IndexRangeR\x19pendingObservationHeights\x12\x1f\n" +
 	"\vjudge_fault\x18n \x01(\tR\n" +
 	"judgeFault\x128\n" +
 	"\x18degraded_judge_endpoints\x18o \x03(\tR\x16degradedJudgeEndpoints\x12%\n" +
@@ -2799,51 +2809,52 @@ var file_declog_v1_api_proto_depIdxs = []int32{
 	52, // 29: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
 	53, // 30: declog.v1.GetStatusResponse.escalations:type_name -> declog.v1.EscalationStatus
 	54, // 31: declog.v1.GetStatusResponse.pending_heights:type_name -> declog.v1.IndexRange
-	28, // 32: declog.v1.ResourceUsage.steps:type_name -> declog.v1.StepHistogram
-	27, // 33: declog.v1.ResourceUsage.peer_traffic:type_name -> declog.v1.TrafficCounter
-	30, // 34: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
-	31, // 35: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
-	1,  // 36: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	9,  // 37: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	11, // 38: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	13, // 39: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
-	55, // 40: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
-	15, // 41: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	56, // 42: declog.v1.DecisionService.GetEvidenceBatch:input_type -> declog.v1.GetEvidenceBatchRequest
-	57, // 43: declog.v1.DecisionService.ReadBallots:input_type -> declog.v1.ReadBallotsRequest
-	17, // 44: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 45: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 46: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
-	7,  // 47: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	24, // 48: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	19, // 49: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	58, // 50: declog.v1.DecisionService.GetJudgeReport:input_type -> declog.v1.GetJudgeReportRequest
-	59, // 51: declog.v1.DecisionService.ProveConsistency:input_type -> declog.v1.ProveConsistencyRequest
-	23, // 52: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	21, // 53: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 54: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	10, // 55: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	12, // 56: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	14, // 57: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	60, // 58: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
-	16, // 59: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	61, // 60: declog.v1.DecisionService.GetEvidenceBatch:output_type -> declog.v1.GetEvidenceBatchResponse
-	62, // 61: declog.v1.DecisionService.ReadBallots:output_type -> declog.v1.ReadBallotsResponse
-	18, // 62: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 63: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 64: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
-	8,  // 65: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	25, // 66: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	20, // 67: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	63, // 68: declog.v1.DecisionService.GetJudgeReport:output_type -> declog.v1.GetJudgeReportResponse
-	64, // 69: declog.v1.DecisionService.ProveConsistency:output_type -> declog.v1.ProveConsistencyResponse
-	65, // 70: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	22, // 71: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	54, // [54:72] is the sub-list for method output_type
-	36, // [36:54] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	54, // 32: declog.v1.GetStatusResponse.pending_observation_heights:type_name -> declog.v1.IndexRange
+	28, // 33: declog.v1.ResourceUsage.steps:type_name -> declog.v1.StepHistogram
+	27, // 34: declog.v1.ResourceUsage.peer_traffic:type_name -> declog.v1.TrafficCounter
+	30, // 35: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
+	31, // 36: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
+	1,  // 37: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	9,  // 38: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	11, // 39: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	13, // 40: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
+	55, // 41: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
+	15, // 42: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	56, // 43: declog.v1.DecisionService.GetEvidenceBatch:input_type -> declog.v1.GetEvidenceBatchRequest
+	57, // 44: declog.v1.DecisionService.ReadBallots:input_type -> declog.v1.ReadBallotsRequest
+	17, // 45: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 46: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 47: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
+	7,  // 48: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	24, // 49: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	19, // 50: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	58, // 51: declog.v1.DecisionService.GetJudgeReport:input_type -> declog.v1.GetJudgeReportRequest
+	59, // 52: declog.v1.DecisionService.ProveConsistency:input_type -> declog.v1.ProveConsistencyRequest
+	23, // 53: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 54: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 55: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 56: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 57: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 58: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	60, // 59: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
+	16, // 60: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	61, // 61: declog.v1.DecisionService.GetEvidenceBatch:output_type -> declog.v1.GetEvidenceBatchResponse
+	62, // 62: declog.v1.DecisionService.ReadBallots:output_type -> declog.v1.ReadBallotsResponse
+	18, // 63: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 64: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 65: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
+	8,  // 66: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 67: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 68: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	63, // 69: declog.v1.DecisionService.GetJudgeReport:output_type -> declog.v1.GetJudgeReportResponse
+	64, // 70: declog.v1.DecisionService.ProveConsistency:output_type -> declog.v1.ProveConsistencyResponse
+	65, // 71: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 72: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	55, // [55:73] is the sub-list for method output_type
+	37, // [37:55] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
