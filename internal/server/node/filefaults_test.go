@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -157,5 +158,29 @@ func TestEachKindOfFileSurvivesEachFault(t *testing.T) {
 				commitAndRepair()
 			}
 		})
+	}
+}
+
+func TestDataDirectoryThatIsReplacedUnderARunningValidatorRegainsItsEpochs(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	deployment := createDeployment(t)
+	config := require.Value(node.ReadConfig(deployment.GetNodeConfigPath(damagedValidator)))
+	c, scrubs := startNodes(t, deployment, vfs.Default, vfs.Default, vfs.Default), &scrubCounter{}
+	defer startStoppableNode(t, config, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(scrubs.countOperation)))()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.NoError(t, devnet.EndEpoch(ctx, c, deployment.GetClientConfigPath()))
+	waitForStatus(ctx, t, c, damagedValidator, func(status *pb.GetStatusResponse) bool { return status.GetEpoch() > genesis.Epoch && status.GetReady() })
+	require.NoError(t, os.Rename(config.DataDirectory, config.DataDirectory+"-failed"))
+	waitForStatus(ctx, t, c, damagedValidator, func(status *pb.GetStatusResponse) bool {
+		return storage.HasIdentity(vfs.Default, config.DataDirectory) && status.GetReady() && status.GetHistoryComplete()
+	})
+	for _, event := range []string{"the replacement", "a later deletion"} {
+		scrubs.waitForScrub(t)
+		if proofs := require.Value(storage.ReadEpochs(vfs.Default, config.DataDirectory)); len(proofs) != 1 {
+			t.Fatalf("the data directory has %d epoch proofs after %s, expected 1", len(proofs), event)
+		}
+		require.NoError(t, os.Remove(filepath.Join(config.DataDirectory, "epochs")))
 	}
 }

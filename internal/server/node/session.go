@@ -150,6 +150,11 @@ func (n *node) getStoreOptions() storage.Options {
 
 func (n *node) openStore() (*storage.Store, *storage.Recovered, error) {
 	store, recovered, err := storage.Open(n.getStoreOptions())
+	if err == nil {
+		if err = store.KeepEpochs(n.log.ListEpochProofs()); err != nil {
+			err = errors.Join(err, store.Close())
+		}
+	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("open data_directory %s: %w", n.config.DataDirectory, err)
 	}

@@ -51,3 +51,19 @@ func WriteEpochs(fileSystem vfs.FS, path string, proofs []*pb.EpochProof) error 
 	}
 	return nil
 }
+
+// KeepEpochs writes the proofs unless the data directory has at least as many. A store that has replaced a lost one
+// lacks them, and no start could use its data.
+func (s *Store) KeepEpochs(proofs []*pb.EpochProof) error {
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	stored, err := ReadEpochs(s.root.fs, s.root.path)
+	if err != nil || len(stored) >= len(proofs) {
+		return err
+	}
+	if err := WriteEpochs(s.root.fs, s.root.path, proofs); err != nil {
+		return err
+	}
+	s.rootFiles = nil
+	return s.loadRootFiles()
+}
