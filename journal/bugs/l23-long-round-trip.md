@@ -8,7 +8,7 @@ A deterministic protocol also needs `f+1` rounds in the worst case, even if the 
 **This design cannot exceed about 290 ms.** A new leader needs three rounds for its first checkpoint, and until the third is overdue, a liar looks like an honest leader. A change of the term takes three one-way messages.
 So each of five liars costs at least `4.5 D`. The term of the heal and its change cost `5.5 D`, and the first commit `6 D` with the client's messages. That is `34 D` with timeouts that have no margin at all, with which any jitter would also end honest terms.
 
-**The stated 130 ms are not that maximum.** They are the worst case of today's timers: `1.7 s + 4 max(1.05 s, 8 D) + max(2.1 s, 8 D) + 15 D`. Five leaders that stall in round 3 gave these times in the simulator, with 16 validators:
+**The stated 130 ms are not that maximum.** They are the worst case of today's timers: `1.7 s + 4 max(1.05 s, 8 D) + max(2.1 s, 8 D) + 15 D`. Five leaders that stall in round 3 gave these times in the simulator, with 16 validators, before the fix of L26 added a round to each commit:
 
 | Round trip, ms | 100 | 170 | 200 | 260 | 300 | 600 |
 |---|---|---|---|---|---|---|

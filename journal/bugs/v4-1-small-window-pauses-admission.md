@@ -16,3 +16,6 @@ It also copies the shards of all records of the evidence service, because the de
 **Cost.** One map entry per undecided shard, and the copies.
 
 **Remains.** Data can go only after a seal and a snapshot, and early seals are 2 s apart. A window that holds 3 s of writes still fills (`TestWindowBelowSixEvidenceTimeoutsKeepsAdmitting`, expected to fail). A bounded disk must refuse what exceeds its rate of eviction.
+
+**Changed tests.** The load of `TestFullWindowEndsTheOpenSegment` no longer fills the window, so that test now stops the object stores until it is full. It still fails without early seals.
+The new schedule also left `TestSignedRationalesSurviveCrashesOfTheirAuthor` with no vote before any of its six crashes. It now adds later crashes in that case.

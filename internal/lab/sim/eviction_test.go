@@ -51,9 +51,11 @@ func TestFullWindowEndsTheOpenSegment(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4, retention: longRetention, hasLongSegments: true})
 		stopLoad, n := s.startSteadyLoad(10*time.Millisecond), s.nodes[0]
+		startBuckets := s.stopBuckets(s.nodes) // Otherwise early seals keep up with this load.
 		n.runUntilWindowIsFull()
 		stopLoad()
 		s.runFor(time.Second) // The ingress may not have noticed the full window yet.
+		startBuckets()
 		s.runUntil(29*time.Second, pollInterval, func() error { return n.process.replica.GetIngress().CheckCapacity() })
 	})
 }
