@@ -19,5 +19,5 @@ Found by a model that tested calibration.
 
 **Stored profiles.** A profile does not show whether a vote was missing. It does show that an earlier release derived it (`unusable_remainder`), and whether any valid case lacked an endorsement. `status` exits with 1 for such a profile until operators install it again, which the same votes permit (`TestStoredProfileThatMayCountMissingVotesIsAProblem`).
 A quarantine would have removed the mark and kept the outage reserve that the missing votes had raised, so it now takes the lower of that and the measured reserve (`TestRederivedProfileKeepsNoReserveThatMissingVotesMayHaveRaised`).
-The ledger does not stop such a profile. Nearly every stored profile has the mark, so that would stop nearly every upgraded log, and its `delta` and its stated budgets hold. A profile that stems from release 0.1 has no such mark, and was at first not reported. It has no `judged_at_ms` either, by which `status` now finds it (`TestProfileThatStemsFromVersion1MayCountMissingVotes`).
+The ledger does not stop such a profile. Nearly every stored profile has the mark, so that would stop nearly every upgraded log, and its `delta` and its stated budgets hold (`TestStoredProfileThatMayCountMissingVotesCommitsNothing` is expected to fail). A profile that stems from release 0.1 has no such mark, and was at first not reported. It has no `judged_at_ms` either, by which `status` now finds it (`TestProfileThatStemsFromVersion1MayCountMissingVotes`).
 Testing that field alone also reported the synthetic profiles of the tests, so the log must have begun in version 1.

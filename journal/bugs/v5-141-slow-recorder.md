@@ -29,3 +29,6 @@ A faulty ingress can outdate evidence from the next 3 s. The bug still shows if 
 Keeping the write open until later ballots are ordered would need no trust in the ingress. But a ballot does not show whether it was signed after the result, and in an idle log the date would follow evidence that was collected right after the result.
 
 A second look found no cheaper way. The only honest clocks left are those in later ballots, and the date must be fixed before the holder learns of its result, or new evidence is refused. That needs a result in two steps, and ballots that name a height. It was not built.
+
+Dating every result at the end of the responsive window needs no trust in the ingress, but denies all evidence from the 3 s after each result, and is no bound under a leader that omits ballots.
+The most promising design is to date the result again by the next block's ledger time, which precedes the holder's receipt. Each voter would then have to send a ballot for a block with a result, the keys would have to stay in the state for one block, and a lying next leader could still omit those ballots. It was not built either.
