@@ -121,6 +121,7 @@ func (c *Collector) requestItems(ctx context.Context, log *genesis.Log, name str
 	if err != nil {
 		return nil, err
 	}
+	countsByKind := map[string]int{}
 	for _, item := range response.GetItems() {
 		attestation := item.GetAttestation()
 		if attestation.GetAttestor() != name || attestation.GetResource() != request.GetChange().GetResource() {
@@ -128,7 +129,11 @@ func (c *Collector) requestItems(ctx context.Context, log *genesis.Log, name str
 				item.GetKind(), attestation.GetAttestor(), attestation.GetResource())
 		}
 		attestation.ProtoReflect().SetUnknown(nil) // The manifest's digest may cover no unknown field.
-		items = append(items, bundle.Item{Name: item.GetKind() + "." + name + ".json", Kind: item.GetKind(), Content: item.GetContent(), Attestation: attestation})
+		itemName := item.GetKind() + "." + name
+		if countsByKind[item.GetKind()]++; countsByKind[item.GetKind()] > 1 {
+			itemName += fmt.Sprint(".", countsByKind[item.GetKind()])
+		}
+		items = append(items, bundle.Item{Name: itemName + ".json", Kind: item.GetKind(), Content: item.GetContent(), Attestation: attestation})
 	}
 	evidence, err := bundle.New(items)
 	if err != nil {

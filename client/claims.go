@@ -21,8 +21,6 @@ import (
 
 const (
 	maxParallelRefreshes = 16
-	// maxClaimAge bounds the time from sending a claim to a pass. A retry gets the first answer, which knows of no later withdrawal or restriction.
-	maxClaimAge = 20 * time.Second
 	// grantSearchTime is the time after the execute-by time up to which ListExecution looks for a grant.
 	grantSearchTime = 24 * time.Hour
 )
@@ -32,12 +30,17 @@ const (
 // until one of them is withdrawn or expires, or the claim is recorded as applied. The decisions on a Terraform plan need options.PlanChanges.
 // A pass rests on an answer to a claim that is at most 20 s old.
 func (c *Client) ClaimChanges(ctx context.Context, options verify.GateOptions, decisions ...*verify.Decision) (*verify.Decision, error) {
+	return c.ClaimChangesIf(ctx, options, nil, decisions...)
+}
+
+// ClaimChangesIf is ClaimChanges whose pass also rests on a check of precondition that is at most 20 s old, unless that is nil.
+func (c *Client) ClaimChangesIf(ctx context.Context, options verify.GateOptions, precondition *Precondition, decisions ...*verify.Decision) (*verify.Decision, error) {
 	options.ClaimID = cmp.Or(options.ClaimID, rand.Text())
-	for {
+	return repeatWhileLate(ctx, func() (*verify.Decision, time.Time, error) {
 		checkedEpoch := c.GetLatestEpoch().GetEpoch()
-		claim, answer, sentAt, err := c.requestClaim(ctx, options, decisions)
+		claim, answer, sentAt, err := c.requestClaim(ctx, options, precondition, decisions)
 		if err != nil {
-			return nil, err
+			return nil, sentAt, err
 		}
 		granted := answer
 		if err = answer.CheckAccepted(); errors.Is(err, verify.ErrClaimed) {
@@ -46,17 +49,12 @@ func (c *Client) ClaimChanges(ctx context.Context, options verify.GateOptions, d
 		if err == nil {
 			err = c.checkAfterClaim(ctx, options, decisions, answer, checkedEpoch)
 		}
-		if err != nil {
-			return nil, err
-		}
-		if time.Since(sentAt) <= maxClaimAge {
-			return granted, nil
-		}
-	}
+		return granted, sentAt, err
+	})
 }
 
-// requestClaim checks the decisions, and returns a claim on them with the log's answer, which may be a denial, and is later than sentAt.
-func (c *Client) requestClaim(ctx context.Context, options verify.GateOptions, decisions []*verify.Decision) (_ *pb.Claim, answer *verify.Decision, sentAt time.Time, _ error) {
+// requestClaim checks the decisions, and returns a claim on them with the log's answer, which may be a denial. That answer and the check of precondition are later than sentAt.
+func (c *Client) requestClaim(ctx context.Context, options verify.GateOptions, precondition *Precondition, decisions []*verify.Decision) (_ *pb.Claim, answer *verify.Decision, sentAt time.Time, _ error) {
 	var indexes []uint64
 	for _, decision := range decisions {
 		indexes = append(indexes, decision.Index)
@@ -68,7 +66,9 @@ func (c *Client) requestClaim(ctx context.Context, options verify.GateOptions, d
 	if err := c.checkBeforeClaim(ctx, options, decisions); err != nil {
 		return nil, nil, sentAt, err
 	}
-	sentAt = time.Now()
+	if sentAt, err = precondition.refreshCheck(ctx); err != nil {
+		return nil, nil, sentAt, err
+	}
 	if answer, err = c.submitClaim(ctx, claim); err != nil {
 		return nil, nil, sentAt, fmt.Errorf("claim with ID %q: %w", claim.GetClaimId(), err)
 	}

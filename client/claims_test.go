@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,6 +60,16 @@ func TestLateGrantPassesOnlyIfALaterAnswerConfirmsIt(t *testing.T) {
 		"once": func(c *Client, commit *verify.Decision) error {
 			return getError(c.ClaimOnce(context.Background(), options, commit))
 		},
+		"exclusive without an authorization": func(c *Client, _ *verify.Decision) error {
+			return getError(c.ClaimExclusively(context.Background(), options, nil, ExclusiveClaim{}))
+		},
+		"exemptions": func(c *Client, _ *verify.Decision) error {
+			answer, err := c.ClaimExemptions(context.Background(), "run", "exempt resources")
+			if err == nil && answer.Entry.GetClaim().GetDenial() != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {
+				return errors.New("the later answer is a denial")
+			}
+			return err
+		},
 		"exclusive": func(c *Client, commit *verify.Decision) error {
 			return getError(c.ClaimExclusively(context.Background(), options, commit, ExclusiveClaim{}))
 		},
@@ -70,7 +81,7 @@ func TestLateGrantPassesOnlyIfALaterAnswerConfirmsIt(t *testing.T) {
 		}{
 			{19 * time.Second, pb.ClaimDenial_CLAIM_DENIAL_EXPIRED, true},
 			{21 * time.Second, pb.ClaimDenial_CLAIM_DENIAL_EXPIRED, false},
-			{21 * time.Second, pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED, name != "exclusive"},
+			{21 * time.Second, pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED, !strings.HasPrefix(name, "exclusive")},
 		} {
 			synctest.Test(t, func(t *testing.T) {
 				shared, delay := newMockLog("a"), test.delay
@@ -101,4 +112,26 @@ func TestCheckAfterAClaimSendsRequestsOnlyInALaterEpoch(t *testing.T) {
 	}
 	require.NoError(t, checkAfterClaim(2))
 	require.ErrorIs(t, checkAfterClaim(1), context.Canceled)
+}
+
+// V5-318. The precondition fails from its second check on.
+func TestLateGrantRepeatsItsPrecondition(t *testing.T) {
+	for delay, expectedErr := range map[time.Duration]error{19 * time.Second: nil, 21 * time.Second: verify.ErrRestricted} {
+		synctest.Test(t, func(t *testing.T) {
+			c, _ := newInProcessCluster(newMockLog("a"), alterResponse(func(*pb.SubmitClaimResponse) {
+				time.Sleep(delay)
+				delay = 0
+			}))
+			var checkErr error
+			precondition := &Precondition{Check: func(context.Context) (err error) {
+				err, checkErr = checkErr, verify.ErrRestricted
+				return err
+			}}
+			require.NoError(t, precondition.Confirm(t.Context()))
+			commit := &verify.Decision{Outcome: pb.Outcome_OUTCOME_COMMITTED, Configuration: getFixture().Log, Entry: &pb.Entry{LedgerTimeMs: time.Now().UnixMilli()}}
+			if _, err := c.ClaimChangesIf(t.Context(), verify.GateOptions{AllowSimulation: true}, precondition, commit); !errors.Is(err, expectedErr) {
+				t.Errorf("the error is %v, expected %v", err, expectedErr)
+			}
+		})
+	}
 }

@@ -54,8 +54,8 @@ func (c *Client) ClaimExclusively(ctx context.Context, options verify.GateOption
 	} else if err := answer.CheckAccepted(); err != nil {
 		return answer, err
 	}
-	if err = c.checkAfterClaim(ctx, options, decisions, answer, checkedEpoch); err == nil && decision != nil && time.Since(sentAt) > maxClaimAge {
-		err = fmt.Errorf("the grant of claim ID %q took more than %v, so entry %d may have been withdrawn since", options.ClaimID, maxClaimAge, decision.Index)
+	if err = c.checkAfterClaim(ctx, options, decisions, answer, checkedEpoch); err == nil && isLate(sentAt) {
+		err = fmt.Errorf("the grant of claim ID %q took more than %v, so a withdrawal or a restriction may have followed it", options.ClaimID, maxClaimAge)
 	}
 	return answer, err
 }

@@ -68,14 +68,14 @@ func (c *Client) checkIdempotencyKey(decision *verify.Decision, key string) erro
 func (c *Client) ClaimOnce(ctx context.Context, options verify.GateOptions, decision *verify.Decision) (*verify.Decision, error) {
 	options.ClaimID = cmp.Or(options.ClaimID, rand.Text())
 	checkedEpoch := c.GetLatestEpoch().GetEpoch()
-	_, answer, sentAt, err := c.requestClaim(ctx, options, []*verify.Decision{decision})
+	_, answer, sentAt, err := c.requestClaim(ctx, options, nil, []*verify.Decision{decision})
 	if err != nil {
 		return nil, err
 	}
 	if err := answer.CheckAccepted(); err != nil {
 		return answer, err
 	}
-	if err = c.checkAfterClaim(ctx, options, []*verify.Decision{decision}, answer, checkedEpoch); err == nil && time.Since(sentAt) > maxClaimAge {
+	if err = c.checkAfterClaim(ctx, options, []*verify.Decision{decision}, answer, checkedEpoch); err == nil && isLate(sentAt) {
 		_, err = c.ClaimChanges(ctx, options, decision)
 	}
 	return answer, err

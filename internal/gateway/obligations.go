@@ -11,11 +11,10 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/justification"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// checkCurrentFacts returns errEnded if new evidence fails an obligation that the evidence of decision met.
+// checkCurrentFacts returns errEnded if new evidence fails or contradicts an obligation, unless the evidence of decision did so too.
 // A retry can come days after that evidence, and the log knows nothing of a hold that a source of record has placed since.
 func (e *exchange) checkCurrentFacts(ctx context.Context, decision *verify.Decision) error {
 	if findDomain(decision) == nil {
@@ -23,18 +22,19 @@ func (e *exchange) checkCurrentFacts(ctx context.Context, decision *verify.Decis
 	} else if err := e.collectEvidence(ctx); err != nil {
 		return err
 	}
-	unmet := listUnmetObligations(decision, e.evidence, computeExpiryMs(decision))
-	if len(unmet) > 0 && decision.Outcome == pb.Outcome_OUTCOME_ESCALATED { // Operators may approve a change that misses an obligation.
-		if original, err := e.cluster.GetBundle(ctx, decision); err == nil {
-			for _, waived := range listUnmetObligations(decision, original, decision.Entry.GetDecision().GetSignedProposal().GetExpiresAtMs()) {
-				unmet = slices.DeleteFunc(unmet, func(current justification.UnmetObligation) bool { return current.Number == waived.Number })
-			}
-		} else if !errors.Is(err, client.ErrRedacted) {
-			return fmt.Errorf("read the evidence of escalation %d: %w", decision.Index, err)
-		}
+	failed := listFailedObligations(decision, e.evidence, computeExpiryMs(decision))
+	if len(failed) == 0 {
+		return nil
 	}
-	if len(unmet) > 0 {
-		return fmt.Errorf("%w: obligation %s is no longer met", errEnded, unmet[0].Name)
+	// Operators may approve a change that misses an obligation, and judges one with a contrary record.
+	if original, err := e.cluster.GetBundle(ctx, decision); err == nil {
+		waived := listFailedObligations(decision, original, decision.Entry.GetDecision().GetSignedProposal().GetExpiresAtMs())
+		failed = slices.DeleteFunc(failed, func(current failedObligation) bool { return slices.Contains(waived, current) })
+	} else if !errors.Is(err, client.ErrRedacted) {
+		return fmt.Errorf("read the evidence of entry %d: %w", decision.Index, err)
+	}
+	if len(failed) > 0 {
+		return fmt.Errorf("%w: obligation %s is no longer met", errEnded, failed[0].name)
 	}
 	return nil
 }
@@ -44,9 +44,26 @@ func findDomain(decision *verify.Decision) *genesis.Domain {
 	return decision.Configuration.FindDomainByPolicy(decision.Entry.GetDecision().GetPolicyDigest())
 }
 
-func listUnmetObligations(decision *verify.Decision, evidence *bundle.Bundle, expiresAtMs int64) []justification.UnmetObligation {
+func buildCase(decision *verify.Decision, evidence *bundle.Bundle, expiresAtMs int64) *justification.Case {
 	change, _ := justification.ParseChange(decision.GetProposal().GetChange()) // The verification of decision has parsed it.
-	return justification.ListUnmetObligations(&justification.Case{Change: change, Bundle: evidence, Policy: findDomain(decision).Policy, ExpiresAtMs: expiresAtMs})
+	return &justification.Case{Change: change, Bundle: evidence, Policy: findDomain(decision).Policy, ExpiresAtMs: expiresAtMs}
+}
+
+type failedObligation struct {
+	name string
+	// isContradicted marks a contrary record, such as a denial, which can stand beside a supporting one.
+	isContradicted bool
+}
+
+func listFailedObligations(decision *verify.Decision, evidence *bundle.Bundle, expiresAtMs int64) (failed []failedObligation) {
+	c := buildCase(decision, evidence, expiresAtMs)
+	for _, unmet := range justification.ListUnmetObligations(c) {
+		failed = append(failed, failedObligation{name: unmet.Name})
+	}
+	for _, objection := range justification.CompleteRejection(c, nil) {
+		failed = append(failed, failedObligation{name: c.Policy.Source.GetObligations()[objection.GetObligation()-1].GetName(), isContradicted: true})
+	}
+	return failed
 }
 
 // computeExpiryMs returns the expiry that a proposal would get now under the parameters of decision.

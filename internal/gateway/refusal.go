@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -67,7 +68,7 @@ func hashFacts(manifest *pb.Manifest) signing.Digest {
 func (e *exchange) explainRefusal(ctx context.Context, refusal *verify.Decision) string {
 	var causes []string
 	isReported := map[string]bool{} // One missing item fails every obligation that would cite it.
-	for _, unmet := range listUnmetObligations(refusal, e.evidence, computeExpiryMs(refusal)) {
+	for _, unmet := range justification.ListUnmetObligations(buildCase(refusal, e.evidence, computeExpiryMs(refusal))) {
 		if cause := fmt.Sprintf("%.*v", maxQuotedLength, unmet.Cause); !isReported[cause] {
 			description := strings.TrimSuffix(findDomain(refusal).Policy.Source.GetObligations()[unmet.Number-1].GetDescription(), ".")
 			isReported[cause], causes = true, append(causes, fmt.Sprintf("obligation %s (%s) is not met: %s", unmet.Name, description, cause))

@@ -1,21 +1,27 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/tidwall/gjson"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -169,6 +175,21 @@ func TestRetryDoesNotUseACommitThatNewerFactsContradict(t *testing.T) {
 	f.stopAttestor()
 	f.startAttestor("other")
 	requireText(t, f.startInstance().requireStatus(statusRefused, approvedCall).body, "owner_approval")
+	f.requireCounts(2, 0)
+}
+
+// V5-319.
+func TestRetryDoesNotUseACommitAfterCollectingADenial(t *testing.T) {
+	f := newFixture(t)
+	f.startFaultyInstance(&faultyCluster{dropsClaims: true}, nil).requireStatus(statusUnavailable, approvedCall)
+	signer := require.Value(signing.ReadKeyFile(filepath.Join(f.deployment.ClientDirectory, "attestors", "approval-service.key")))
+	f.startFaultyInstance(&faultyCluster{editEvidence: func(evidence *bundle.Bundle) {
+		items := evidence.ListItems()
+		denial := items[slices.IndexFunc(items, func(item bundle.Item) bool { return item.Kind == "approval" })]
+		denial.Name, denial.Content = "denial.json", bytes.Replace(denial.Content, []byte(`"decision":"approved"`), []byte(`"decision":"denied"`), 1)
+		denial.Attestation = bundle.SignAttestation(f.admin.GetLog().ID, signer, denial.Kind, denial.Content, proto.CloneOf(denial.Attestation))
+		*evidence = *require.Value(bundle.New(append(items, denial)))
+	}}, nil).requireStatus(statusRefused, approvedCall)
 	f.requireCounts(2, 0)
 }
 

@@ -293,6 +293,8 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-315](v5-315-read-ignores-gateway-scope.md) | Closed | A read-only tool ignored the gateway's own scope and revocation |
 | [V5-316](v5-316-rejected-write-answered-completed.md) | Closed | A write that the upstream server had rejected was answered as completed |
 | [V5-317](v5-317-team-approves-kubernetes-names-outside-scope.md) | Closed | A team approved a Kubernetes change that affects names outside its scope |
+| [V5-318](v5-318-late-answer-to-other-claims.md) | Closed | Three checks still passed on a late answer |
+| [V5-319](v5-319-collected-denial-withdraws-nothing.md) | Closed | A denial beside an approval withdrew nothing |
 
 ## The open bugs of release 0.3
 

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/pilgrim-cloud/declog/internal/attestor/source"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -101,5 +103,27 @@ func TestNobodyApprovesAGrantToThemselves(t *testing.T) {
 	binding := source.Query{Change: require.Value(justification.ParseChange(&pb.Change{Action: "kubernetes.create", Resource: "a", Content: content}))}
 	if !binding.IsGrantee("user/ann") || binding.IsGrantee("user/bob") {
 		t.Error("the grantees of a binding are not exactly its users and groups")
+	}
+}
+
+// V5-319.
+func TestDenialBesideAnApprovalIsAlsoAttestedAtTheCurrentTime(t *testing.T) {
+	s := startServer(t, identityCommand+formatCommand("approval", "cat approval.json"))
+	formatRecord := func(decision, resource string) string {
+		return fmt.Sprintf(`{"decision":%q,"approver":"user/%[1]s","approved_at":%q,"role":"owner","action":"access.grant","resource":%q,"content":%s}`,
+			decision, formatTime(-time.Hour), resource, grant.GetContent())
+	}
+	for deniedResource, expected := range map[string]string{grant.GetResource(): "[old:2 current:1]", "bucket/other": "[old:2]"} {
+		s.writeFile("approval.json", "["+formatRecord("approved", grant.GetResource())+","+formatRecord("denied", deniedResource)+"]")
+		var descriptions []string
+		start := time.Now().UnixMilli()
+		for _, item := range require.Value(s.collectEvidence(grant, "")).ListItems() {
+			if age := map[bool]string{false: "old", true: "current"}[item.Attestation.GetIssuedAtMs() >= start]; item.Kind == "approval" {
+				descriptions = append(descriptions, fmt.Sprint(age, ":", gjson.GetBytes(item.Content, "#")))
+			}
+		}
+		if actual := fmt.Sprint(descriptions); actual != expected {
+			t.Errorf("with a denial for %s, the ages and record counts are %s, expected %s", deniedResource, actual, expected)
+		}
 	}
 }

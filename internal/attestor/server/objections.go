@@ -4,12 +4,37 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tidwall/gjson"
+
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/attestor/source"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
+
+// signItems returns the item with all records of answer. If that has the date of an approval and a denial contradicts it,
+// a second item repeats the denials with the current date, because only newer evidence withdraws an authorization.
+func (s *service) signItems(log *genesis.Log, obligations []*pb.Obligation, query source.Query, answer source.Answer) ([]*pb.AttestedItem, error) {
+	joined, err := s.signAnswer(log.ID, obligations, query, answer)
+	if err == nil && len(answer.RecordsBySource) > 1 {
+		err = s.checkObjectionsRemain(log, obligations, query, answer, joined)
+	}
+	if err != nil {
+		return nil, err
+	}
+	denials := slices.DeleteFunc(slices.Clone(answer.Records), func(record jsontext.Value) bool { return !isDenial(gjson.ParseBytes(record)) })
+	if len(denials) == 0 || joined.GetAttestation().GetIssuedAtMs() == query.Time.UnixMilli() {
+		return []*pb.AttestedItem{joined}, nil
+	}
+	joinedCase, err := buildCase(log, query, joined)
+	if err != nil || len(justification.CompleteRejection(joinedCase, nil)) == 0 {
+		return []*pb.AttestedItem{joined}, err
+	}
+	repeated, err := s.signAnswer(log.ID, obligations, query, source.Answer{Records: denials, DependsOn: answer.DependsOn})
+	return []*pb.AttestedItem{joined, repeated}, err
+}
 
 // checkObjectionsRemain returns an error if the records of one source contradict an obligation that joined meets.
 // Validators take the latest record of an item, but one system's record does not supersede another's, such as a hold.

@@ -176,7 +176,7 @@ func (s *service) attestChange(ctx context.Context, log *genesis.Log, query sour
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
-	items := make([]*pb.AttestedItem, len(kinds))
+	items := make([][]*pb.AttestedItem, len(kinds))
 	group, ctx := errgroup.WithContext(ctx)
 	for index, kind := range kinds {
 		group.Go(func() error {
@@ -184,9 +184,7 @@ func (s *service) attestChange(ctx context.Context, log *genesis.Log, query sour
 			query.Kind = kind
 			answer, err := s.sources.AnswerQuery(ctx, query)
 			if err == nil && len(answer.Records) > 0 {
-				if items[index], err = s.signAnswer(log.ID, obligations, query, answer); err == nil && len(answer.RecordsBySource) > 1 {
-					err = s.checkObjectionsRemain(log, obligations, query, answer, items[index])
-				}
+				items[index], err = s.signItems(log, obligations, query, answer)
 			} else if err == nil {
 				s.logger.Info("no record", "kind", kind, "client", query.Client, "caller", query.Caller, "resource", query.Change.GetResource(), "exclusions", answer.Exclusions)
 			}
@@ -198,5 +196,5 @@ func (s *service) attestChange(ctx context.Context, log *genesis.Log, query sour
 	} else if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(items, func(item *pb.AttestedItem) bool { return item == nil }), nil
+	return slices.Concat(items...), nil
 }

@@ -51,8 +51,12 @@ func hasMember(records []jsontext.Value, name string) bool {
 	return slices.ContainsFunc(records, func(record jsontext.Value) bool { return gjson.GetBytes(record, name).Exists() })
 }
 
+func isDenial(record gjson.Result) bool {
+	return slices.Contains([]string{"denied", "rejected"}, record.Get("decision").Str)
+}
+
 func mayApprove(record gjson.Result) bool {
-	return !slices.Contains([]string{"denied", "rejected", "pending"}, record.Get("decision").Str)
+	return !isDenial(record) && record.Get("decision").Str != "pending"
 }
 
 // checkApprovals refuses what validators would accept only because they cannot check it. It drops no record, because a standing approval could then apply.

@@ -110,20 +110,11 @@ func (g *gateCommand) claimChanges(ctx context.Context, cluster *client.Client, 
 	if err := g.checkCertificates(cluster.GetVerifier(), arguments); err != nil || errors.Join(g.failures...) != nil {
 		return err
 	}
-	if len(g.list.Exempt) > 0 {
-		if err := pipeline.ClaimExemptions(ctx, cluster, g.workspace, g.options); err != nil {
-			return g.explainExemptionFailure(err)
-		}
+	precondition := &client.Precondition{Check: func(ctx context.Context) error { return g.checkWorkspace(ctx, cluster) }}
+	if err := precondition.Confirm(ctx); err != nil || len(g.decisions) == 0 {
+		return err
 	}
-	if g.workspace != nil {
-		if err := pipeline.CheckRestrictions(ctx, cluster, g.workspace); err != nil {
-			return fmt.Errorf("blocked: %w", err)
-		}
-	}
-	if len(g.decisions) == 0 {
-		return nil
-	}
-	granted, err := cluster.ClaimChanges(ctx, g.options, g.decisions...)
+	granted, err := cluster.ClaimChangesIf(ctx, g.options, precondition, g.decisions...)
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("no quorum of validators answered within %s: %w", g.cluster.Timeout, err)
 	}
@@ -133,6 +124,21 @@ func (g *gateCommand) claimChanges(ctx context.Context, cluster *client.Client, 
 			report.Status, report.Reason, report.ExecuteBy = "blocked", err.Error(), ""
 		} else {
 			report.ClaimID, report.ClaimIndex = granted.GetClaim().GetClaimId(), &granted.Index
+		}
+	}
+	return nil
+}
+
+// checkWorkspace claims the plan's exemptions, and checks its restrictions.
+func (g *gateCommand) checkWorkspace(ctx context.Context, cluster *client.Client) error {
+	if len(g.list.Exempt) > 0 {
+		if err := pipeline.ClaimExemptions(ctx, cluster, g.workspace, g.options); err != nil {
+			return g.explainExemptionFailure(err)
+		}
+	}
+	if g.workspace != nil {
+		if err := pipeline.CheckRestrictions(ctx, cluster, g.workspace); err != nil {
+			return fmt.Errorf("blocked: %w", err)
 		}
 	}
 	return nil

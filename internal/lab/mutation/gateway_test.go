@@ -17,7 +17,7 @@ func init() {
 			"TestEqualMCPCallWithoutAKeyIsARetry", forwarded),
 		buildGatewayMutant("a claim follows the search for withdrawals", directory+"authorization.go", "e.checkWithdrawals(ctx, final)", "e.checkKnownWithdrawal(ctx)",
 			"TestRunningInstanceFindsTheWithdrawalOfAnEvictedCall", forwarded),
-		buildGatewayMutant("a retry checks the current facts", directory+"obligations.go", "if len(unmet) > 0 {", "if false {",
+		buildGatewayMutant("a retry checks the current facts", directory+"obligations.go", "if len(failed) > 0 {", "if false {",
 			"TestRetryDoesNotUseACommitThatNewerFactsContradict", forwarded),
 		buildGatewayMutant("the change binds all arguments", directory+"mapping.go", "[]byte(target), input)", "[]byte(target))",
 			"TestChangeBindsEveryArgument", "another call has the content"),

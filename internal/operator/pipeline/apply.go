@@ -81,11 +81,12 @@ func (a *Applier) ApplyPlan(ctx context.Context, plan *terraform.Plan, applicati
 		return err
 	}
 	defer a.journal.directory.Close()
-	authorizations, err := a.collectAuthorizations(ctx, application.Workspace, 0)
+	precondition := a.newPrecondition(application.Workspace)
+	authorizations, err := a.collectAuthorizations(ctx, application.Workspace, precondition, 0)
 	if err != nil {
 		return err
 	}
-	if a.planClaim, err = a.claimChanges(ctx, authorizations); err == nil {
+	if a.planClaim, err = a.claimChanges(ctx, precondition, authorizations); err == nil {
 		if err = a.runTerraform(ctx, plan, providers); err == nil {
 			a.addFailure(a.journal.markApplied(a.planClaim))
 		} else if claim, isOpen := a.journal.getClaim(a.planClaim); isOpen && !claim.IsApplied {
@@ -141,7 +142,8 @@ func (a *Applier) gateWrite(ctx context.Context, write *terraform.Write, forward
 	} else if step.Aliases != nil {
 		checkContext, cancel := context.WithTimeout(ctx, a.Timeout)
 		defer cancel()
-		err = CheckRestrictions(checkContext, a.Cluster, step.Aliases)
+		restrictions := client.Precondition{Check: func(ctx context.Context) error { return CheckRestrictions(ctx, a.Cluster, step.Aliases) }}
+		err = restrictions.Confirm(checkContext)
 	}
 	var newState map[string]any
 	var isApplied bool
@@ -171,7 +173,8 @@ func (a *Applier) swapPendingClaim(step *terraform.Step, claim string) (previous
 // authorizeStep submits and claims all changes of step, and returns the claim that its write completes.
 // A claim has one result, so the other changes get a claim of their own.
 func (a *Applier) authorizeStep(ctx context.Context, step *terraform.Step) (string, error) {
-	decisions, err := a.collectAuthorizations(ctx, step.Workspace, a.ResolutionTimeout)
+	precondition := a.newPrecondition(step.Workspace)
+	decisions, err := a.collectAuthorizations(ctx, step.Workspace, precondition, a.ResolutionTimeout)
 	if err != nil {
 		return "", err
 	}
@@ -183,12 +186,12 @@ func (a *Applier) authorizeStep(ctx context.Context, step *terraform.Step) (stri
 			pending = append(pending, decision)
 		}
 	}
-	claim, err := a.claimChanges(ctx, pending)
+	claim, err := a.claimChanges(ctx, precondition, pending)
 	if err != nil {
 		return "", err
 	}
 	a.swapPendingClaim(step, claim)
-	return a.claimChanges(ctx, completed)
+	return a.claimChanges(ctx, precondition, completed)
 }
 
 // authorization is a change with its commit or approval.
@@ -197,8 +200,18 @@ type authorization struct {
 	decision *verify.Decision
 }
 
-// collectAuthorizations submits all changes of workspace, and claims its exemptions.
-func (a *Applier) collectAuthorizations(ctx context.Context, workspace *terraform.Workspace, resolutionTimeout time.Duration) ([]authorization, error) {
+// newPrecondition checks the restrictions of workspace, and claims its exemptions.
+func (a *Applier) newPrecondition(workspace *terraform.Workspace) *client.Precondition {
+	return &client.Precondition{Check: func(ctx context.Context) error {
+		if err := CheckRestrictions(ctx, a.Cluster, workspace); err != nil || len(workspace.ExemptResources) == 0 {
+			return err
+		}
+		return ClaimExemptions(ctx, a.Cluster, workspace, a.Options)
+	}}
+}
+
+// collectAuthorizations submits all changes of workspace, and confirms its precondition.
+func (a *Applier) collectAuthorizations(ctx context.Context, workspace *terraform.Workspace, precondition *client.Precondition, resolutionTimeout time.Duration) ([]authorization, error) {
 	results, err := a.decideChanges(ctx, workspace)
 	if err != nil {
 		return nil, err
@@ -213,18 +226,19 @@ func (a *Applier) collectAuthorizations(ctx context.Context, workspace *terrafor
 	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
 	if err == nil {
-		err = CheckRestrictions(ctx, a.Cluster, workspace)
-	}
-	if err == nil && len(workspace.ExemptResources) > 0 {
-		err = ClaimExemptions(ctx, a.Cluster, workspace, a.Options)
+		err = precondition.Confirm(ctx)
 	}
 	return authorizations, err
 }
 
 // claimChanges claims authorizations together, and returns the claim's key in the journal.
-func (a *Applier) claimChanges(ctx context.Context, authorizations []authorization) (key string, err error) {
-	if len(authorizations) == 0 || ctx.Err() != nil {
+func (a *Applier) claimChanges(ctx context.Context, precondition *client.Precondition, authorizations []authorization) (key string, err error) {
+	if ctx.Err() != nil {
 		return "", ctx.Err()
+	} else if len(authorizations) == 0 {
+		ctx, cancel := context.WithTimeout(ctx, a.Timeout)
+		defer cancel()
+		return "", precondition.Confirm(ctx)
 	}
 	var decisions []*verify.Decision
 	lifetime := time.Duration(a.Cluster.GetLatestEpoch().Parameters.GetMaxProposalLifetimeMs()) * time.Millisecond
@@ -239,7 +253,7 @@ func (a *Applier) claimChanges(ctx context.Context, authorizations []authorizati
 	// An interrupt waits for the answer, because only a claim that is in the log can get a result.
 	claimContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), a.Timeout)
 	defer cancel()
-	if _, err = a.Cluster.ClaimChanges(claimContext, options, decisions...); err != nil {
+	if _, err = a.Cluster.ClaimChangesIf(claimContext, options, precondition, decisions...); err != nil {
 		return "", err
 	}
 	a.journal.markGranted(key)
