@@ -279,6 +279,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-277](v5-277-recover-overwrites-another-log.md) | Closed | `recover` overwrote the certificates of another log |
 | [V5-278](v5-278-outage-blocks-sample.md) | Closed | a lineage's outage in one domain blocked `sample` in another |
 | [V5-274](v5-274-overload-test-depends-on-seed.md) | Closed | a simulator test of slow evidence depended on its seed |
+| [V5-279](v5-279-explain-misses-unproven-waiver.md) | Closed | `explain` gave no warning for a commit that the offline gate refuses |
 | [V5-320](mb2-withheld-votes-stop-slow-quorum.md#v5-320) | Open | liars can keep an extended term after a second heal |
 | [V5-321](v5-118-slow-link-catch-up.md#v5-321-one-liar-set-the-timeout) | Closed | one liar set the timeout of block requests |
 | [V5-322](v5-322-queries-use-claim-reserve.md) | Closed | polling queries used up a client's reserve of a full hot window |

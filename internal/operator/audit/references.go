@@ -39,7 +39,7 @@ type References struct {
 	// Withdrawal says which entry has withdrawn the commit or the approval before its final result.
 	Withdrawal string    `json:"withdrawal,omitempty"`
 	Denials    []Summary `json:"denials,omitempty"`
-	// Unusability says that the commit or the approval has expired, or that its single-use evidence is used.
+	// Unusability says that the commit or the approval fails the offline gate, for example by its expiry, or that its single-use evidence is used.
 	Unusability string `json:"unusability,omitempty"`
 	// Restriction is the entry of a restriction in force that covers the change of a commit, an approval or an escalation.
 	Restriction *Summary `json:"restriction,omitempty"`

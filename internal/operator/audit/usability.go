@@ -29,6 +29,9 @@ func describeUnusability(ctx context.Context, cluster *client.Client, authorizat
 	if IsExpired(authorization) {
 		return fmt.Sprintf("Entry %d expired at %s, so it no longer passes the gate.", authorization.Index, authorization.GetExecuteBy().Format(time.RFC3339)), nil
 	}
+	if err := authorization.CheckExecutable(verify.GateOptions{AcceptResolution: true, AllowSimulation: true}, time.Now()); err != nil {
+		return fmt.Sprintf("Entry %d does not pass the gate: %v.", authorization.Index, err), nil
+	}
 	decided := authorization
 	if resolution := authorization.GetAction().GetResolution(); resolution != nil {
 		if decided, err = cluster.GetByIndex(ctx, resolution.GetEscalationIndex()); err != nil {

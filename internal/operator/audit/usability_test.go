@@ -1,0 +1,26 @@
+package audit
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+func TestCommitThatTheOfflineGateRefusesIsUnusable(t *testing.T) {
+	log, now := genesistest.New(4, signing.Ed25519Verifier{}).Log, time.Now()
+	for expected, entry := range map[string]*pb.Entry{
+		verify.ErrUnprovenWaiver.Error(): {LedgerTimeMs: now.UnixMilli(), Decision: &pb.Decision{WaivedLineage: "lineage-0"}},
+		verify.ErrFutureDated.Error():    {LedgerTimeMs: now.AddDate(0, 0, 1).UnixMilli(), Decision: &pb.Decision{}},
+	} {
+		commit := &verify.Decision{Outcome: pb.Outcome_OUTCOME_COMMITTED, Configuration: log, Entry: entry}
+		if text := require.Value(describeUnusability(t.Context(), nil, commit)); !strings.Contains(text, expected) {
+			t.Errorf("the description is %q, expected %q", text, expected)
+		}
+	}
+}
