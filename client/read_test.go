@@ -266,6 +266,22 @@ func TestGetRationaleAsksEveryValidator(t *testing.T) {
 	}
 }
 
+// Release 0.4 signed a text before its dispersal, so the check of a departure must not take it for durable.
+func TestRationaleIsDurableOnlyIfMoreThanFValidatorsServeItAsSuch(t *testing.T) {
+	t.Parallel()
+	answerWith := func(awaitsDispersal bool) behavior {
+		return func(context.Context, any, func() (any, error)) (any, error) {
+			return &pb.GetRationaleResponse{Text: []byte("text"), AwaitsDispersal: awaitsDispersal}, nil
+		}
+	}
+	for _, isQueued := range []bool{true, false} {
+		c, _ := startCluster(t, newMockLog(), answerWith(false), answerWith(false), answerWith(isQueued), answerHonestly, answerHonestly)
+		if isDurable, err := c.confirmDurability(newContext(t, testTimeout), RationaleReference{Digest: sha256.Sum256([]byte("text"))}); isDurable == isQueued || (err != nil) != isQueued {
+			t.Errorf("confirmDurability returned %t and error %v with isQueued = %t", isDurable, err, isQueued)
+		}
+	}
+}
+
 func TestReadLogIncludesTheEntriesThatTheClientHasVerified(t *testing.T) {
 	t.Parallel()
 	var validators []*mockValidator

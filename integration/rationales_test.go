@@ -131,12 +131,17 @@ func TestValidatorIsRemovedOnlyAfterItHasConvertedItsRationales(t *testing.T) {
 	c.runCommand(removal)
 }
 
-func TestHandoverWaitsForTheEarlierRationalesOfADepartedValidator(t *testing.T) {
+// removeUnconvertedValidator upgrades a cluster of release 0.3 without that validator. Unless keepsPages, only its disk has its rationales.
+func removeUnconvertedValidator(t *testing.T, removedName string, keepsPages bool) *savedCluster {
 	require.SkipIfShort(t)
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)
 	c := unpackCluster(t, executable, "version3", "sigterm")
-	const removedName = "validator-01"
+	if !keepsPages {
+		for _, page := range require.Value(filepath.Glob(filepath.Join(c.directory, "cluster/nodes/*/data/archive/*/*/*-rationales-page-*"))) {
+			require.NoError(t, os.Remove(page))
+		}
+	}
 	for _, entry := range require.Value(os.ReadDir(filepath.Join(c.directory, "cluster/nodes"))) {
 		if entry.Name() != removedName {
 			c.startNodes(entry.Name())
@@ -144,6 +149,20 @@ func TestHandoverWaitsForTheEarlierRationalesOfADepartedValidator(t *testing.T) 
 	}
 	c.waitForStoredProposals()
 	c.runCommand("governance apply --allow-uncalibrated --force --abandon-rationales --remove-member " + removedName + operatorFlags)
+	return c
+}
+
+func TestChangeNeedsNoDepartedValidatorWhoseEarlierRationalesAreDurable(t *testing.T) {
+	c := removeUnconvertedValidator(t, "validator-01", true)
+	c.runCommand("governance apply --parameter cooldown_ms=50m" + operatorFlags)
+	for _, index := range c.listReadableRefusals() {
+		c.readDurableRationales(index)
+	}
+}
+
+func TestHandoverWaitsForTheEarlierRationalesOfADepartedValidator(t *testing.T) {
+	const removedName = "validator-01"
+	c := removeUnconvertedValidator(t, removedName, false)
 	c.requireFailure("governance apply --parameter cooldown_ms=50m"+operatorFlags+" --timeout 30s", "the next epoch would end the previous handover")
 	if output := c.runCommand("member handover --abandon-rationales" + clientFlags); strings.Contains(output, "can be shut down") {
 		t.Errorf("handover prints\n%s\nexpected that the rationales are abandoned", output)

@@ -31,7 +31,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [L22](l22-stalled-uploads-exclude-clients.md) | Closed | stalled uploads excluded other clients' large bundles |
 | [L23](l23-long-round-trip.md) | Open | with a long round trip, faulty leaders stop commits for over 10 s |
 | [L24](l24-minimum-and-budget.md) | Closed | a change committed whose honest rejections exceeded a lineage's budget |
-| [L26](l26-uncounted-draw.md) | Open | liars together with lost disks can give an uncounted draw (open) |
+| [L26](l26-uncounted-draw.md) | Closed | liars together with lost disks could give an uncounted draw |
 | [L27](l27-history-exceeds-limit.md) | Closed | the history of writes exceeded its limit |
 | [L30](l30-dropped-proposal-uses-attempt.md) | Open | a proposal that an epoch change drops uses an attempt (open) |
 | [L31](l31-receipt-does-not-prove-waiver.md) | Open | a receipt did not prove its waiver |
@@ -41,13 +41,14 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [L48](l48-small-hot-window-stops-commits.md) | Closed | validators with a smaller hot window stopped for good |
 | [MB2](mb2-withheld-votes-stop-slow-quorum.md) | Closed | liars that withheld their votes stopped a slow quorum for good |
 | [OA8](oa8-backup-serves-redacted-item.md) | Closed | a read-only backup served a redacted item |
-| [P1](p1-vote-precedes-its-rationale.md) | Open | a rationale is lost with its author's disk just after the vote |
+| [P1](p1-vote-precedes-its-rationale.md) | Closed | a rationale was lost with its author's disk just after the vote |
 | [P24](p24-long-block-interval.md) | Closed | a long block interval broke the 10 s |
 | [V4-1](v4-1-small-window-pauses-admission.md) | Open | a small hot window paused admission for four evidence timeouts |
 | [V4-5](v4-5-claim-without-result.md) | Closed | an interrupted `apply` left a claim without a result |
 | [V4-7](v4-7-null-variable.md) | Closed | A null variable counted as an unknown value |
 | [V4-17](v4-17-rewording.md) | Closed | rewording gave a client 128 draws |
 | [V4-6](v4-6-equal-replacements.md) | Closed | `apply` blocked the deletion in one of two equal replacements |
+| [V4-21](v4-21-guessed-evidence.md) | Open | after a redaction, a guess of the evidence can decrypt its rationales |
 | [V4-36](v4-36-member-of-local-value.md) | Open | A public value counted as a secret |
 | [V4-55](v4-55-wildcard-for-computed-id.md) | Open | Every restriction blocks another provider's resource that has a secret |
 | [V4-37](v4-37-sibling-of-restricted-object.md) | Closed | One segment of a restricted name blocked a resource |
@@ -60,7 +61,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V4-62](v4-62-unrelated-suspension.md) | Closed | a denial named an unrelated suspension |
 | [V4-63](v4-63-claim-test-timeout.md) | Closed | A test of archived claims reached its time limit |
 | [V5-1](v5-1-deleted-log-segment.md) | Closed | a deleted log segment went unnoticed |
-| [V5-2](v5-2-departed-rationales-after-upgrade.md) | Open | an upgrade lost a departed validator's rationales |
+| [V5-2](v5-2-departed-rationales-after-upgrade.md) | Closed | an upgrade lost a departed validator's rationales |
 | [V5-3](v5-3-flipped-bit-in-anchor.md) | Closed | one flipped bit in an anchor shortened `recover` and `audit` |
 | [V5-4](v5-4-handover-before-the-change.md) | Closed | `member handover` passed before the ordered change applied |
 | [V5-5](v5-5-offline-transition.md) | Closed | `preflight` passed a lifecycle rule that takes old history offline |
@@ -213,7 +214,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-151](v5-151-recover-writes-redacted-item.md) | Closed | `recover` wrote an item that one of its stores recorded as redacted |
 | [V5-152](v5-152-recount-ignores-condition.md) | Closed | `recount` blames the attestor of an obligation that does not apply |
 | [V5-153](v5-153-survey-keeps-outdated-report.md) | Closed | a waiting handover or change ignored a validator that failed meanwhile |
-| [V5-154](v5-154-conversion-with-unmounted-store.md) | Open | the conversion skipped the rationales of an unmounted object store |
+| [V5-154](v5-154-conversion-with-unmounted-store.md) | Closed | the conversion skipped the rationales of an unmounted object store |
 | [V5-155](v5-155-legal-hold-after-long-stop.md) | Closed | retention deleted the ballots of a held entry that was pending during a long stop |
 | [V5-156](v5-156-explain-omits-refusal.md) | Closed | `explain` omits some withdrawals by a refusal |
 | [V5-157](v5-157-backup-inside-an-arn.md) | Closed | two log groups that held each other's backup were both deleted |
@@ -279,6 +280,8 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-277](v5-277-recover-overwrites-another-log.md) | Closed | `recover` overwrote the certificates of another log |
 | [V5-278](v5-278-outage-blocks-sample.md) | Closed | a lineage's outage in one domain blocked `sample` in another |
 | [V5-274](v5-274-overload-test-depends-on-seed.md) | Closed | a simulator test of slow evidence depended on its seed |
+| [V5-280](v5-280-sealer-retries-lost-header.md) | Closed | a lost header stopped a validator's sealing for good |
+| [V5-282](v5-282-recovery-awaits-hung-store.md) | Closed | `recover` waited for a hung store that it did not need |
 | [V5-279](v5-279-explain-misses-unproven-waiver.md) | Closed | `explain` gave no warning for a commit that the offline gate refuses |
 | [V5-320](mb2-withheld-votes-stop-slow-quorum.md#v5-320) | Open | liars can keep an extended term after a second heal |
 | [V5-321](v5-118-slow-link-catch-up.md#v5-321-one-liar-set-the-timeout) | Closed | one liar set the timeout of block requests |

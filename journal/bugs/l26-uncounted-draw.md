@@ -1,10 +1,15 @@
-# L26: liars together with lost disks can give an uncounted draw (open)
+# L26: liars together with lost disks could give an uncounted draw
 
-A known issue of release 0.4. Validators release their verdicts on an [irrevocable block](../decisions/irrevocable-blocks.md), one round before it is final.
+A known issue of release 0.4.
 
-**The attempt.** We removed that release, which is one line in the replica, so that verdicts wait for finality. In three simulated regions, the median decision then took 542 ms, and `TestDecisionsInThreeRegionsTakeFewRoundTrips` failed.
-`TestAttemptWithReleasedVerdictsSurvivesItsLeader` requires the early release too. We ran no other test, and did not keep the change.
+**Cause.** Validators released their verdicts on an [irrevocable block](../decisions/irrevocable-blocks.md), one round before it was final. More than `t` liars and lost disks could still revoke that block, and the ledger then never counted its attempts.
 
-**What a fix needs.** That change, the removal of the required payloads from consensus, replacements of those two tests, and a run of the whole simulator, whose timing it changes throughout. Nothing shows that this cannot be done.
+**Fix.** Verdicts wait for finality, which no number of lost disks undoes. The further votes, the pending payloads and the repetition of a payload are removed from consensus.
+A timeout certificate that release 0.4 has stored still verifies with the payloads that its signatures cover.
 
-**Test.** `TestIrrevocablePayloadSurvivesMoreThanTLostDisks`, an expected failure.
+**Tests.** `TestCertifiedAttemptRevealsNoVerdictBeforeItsFinality`, which has a mutant, and `TestTimeoutCertificateOfRelease4WithPendingPayloadsIsValid`. The simulator now rejects every honest vote above its sender's finalized height.
+
+**Cost.** One round with a fast judge. With 16 simulated validators, the p50 rose from 90 to 110 ms in one region, and from 441 to 525 ms in three. With judges of 1 to 2 s that start early, it rose by under 20 ms.
+The limit of `TestDecisionsInThreeRegionsTakeFewRoundTrips` is one round trip higher for that reason, which is why a first attempt had not been kept.
+
+**What the repetition had hidden.** The case `orphaned` of `TestRetryGetsTheVerdictsOfTheCallsInProgress` had orphaned nothing, because the next leader repeated the block. It now does.

@@ -23,4 +23,15 @@ One conversion that has read the store ends this for good, so a later loss of th
 
 **Test.** `TestConversionIsNotReportedUntilTheObjectStoreOfTheEarlierReleaseIsMounted`.
 
-**Cost.** If the store was really lost at the upgrade, those actions need `--abandon-rationales` until the validator is replaced. The check does not apply if release 0.4 made the first start, or if the spool in the data directory has a part.
+**Cost.** If the store was really lost at the upgrade, those actions need `--abandon-rationales` until the validator is replaced.
+
+## Release 0.4 made the first start, or the spool has a part
+
+The check relied on the progress of a release before 0.4, which release 0.4 overwrites. And it took a part in the spool for one in the object store.
+
+**Fix.** Every validator that was a member at the last earlier entry expects parts, until one conversion has finished without lacking them. Only the object store's parts count.
+A text that a durable bundle has is not lacking. So a store that was lost after a complete conversion by release 0.4 blocks nothing.
+
+**Tests.** Two further cases of the test above, and the twin `TestConversionNeedsNoObjectStoreIfRelease4HasMadeTheTextsDurable`.
+
+**Cost.** A validator whose store has no part searches the bundles once for each text. If an earlier release had lost one of them for good, its removal and each redaction need `--abandon-rationales` until it is replaced. That also applies after the loss of both its disk and its store.

@@ -25,10 +25,10 @@ Only the successor reports this part of the handover, as only it converts its pr
 The departed validator served any text by its digest, so a lying successor could read that of a redacted entry.
 
 **Fix.** A validator that finished its conversion before it departed serves no text, because no honest successor needs one. That covers each removal that the ledger accepts without `--abandon-rationales`.
-Any other finds its own votes on the redacted entries in its hot window, and withholds those texts.
+Any other asks the members before it serves a text. The successor names the entry, and a quorum must confirm that this entry has such a vote in the departed validator's custody, and is not redacted.
 
-**Tests.** `TestDepartedValidatorServesNoRationaleAfterItsConversion` and `TestDepartedValidatorWithholdsTheRationaleOfARedactedEntryFromALyingSuccessor`.
+**Tests.** `TestDepartedValidatorServesNoRationaleAfterItsConversion`, `TestUnconvertedDepartedValidatorWithholdsTheArchivedRationaleOfARedactedEntry` and `TestDepartedValidatorWithholdsTheRationaleOfAnEntryWhoseRedactionItHasMissed`. Each also claims the text for another entry.
 
-**What remains.** An unconverted departed validator cannot map a digest to a redacted entry that it has evicted, or whose redaction it has missed. Withholding all its archived texts would turn this leak into the loss above.
-The successor would have to prove each request with the signed ballot, and more than `f` members that the entry is not redacted. That was not built. A successor that adopts the object store can read those texts anyway.
-`TestUnconvertedDepartedValidatorWithholdsTheArchivedRationaleOfARedactedEntry` is expected to fail.
+**An earlier fix** let the departed validator find its own votes on the redacted entries. It could not read an entry that it had evicted, and knew no later redaction. Withholding all its archived texts would have turned the leak into the loss above.
+
+**Cost.** For each text, every member reads the entry and its blocks. A successor that adopts the object store can read its texts anyway.

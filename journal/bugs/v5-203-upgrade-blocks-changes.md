@@ -11,8 +11,18 @@
 **Fix.** Without reports, the client asks the data. An author disperses its queue in order, so one durable text proves the dispersal of the texts on all entries that were decided before its proposal was ordered.
 The client reads the departed validator's rationales from its last entry down to that point, and needs more than `f` validators to serve each as durable. The handover uses the same check, so replacing a lost disk needs no flag if no text was lost.
 
-**Tests.** `TestSilentDepartedValidatorWithDurableRationalesBlocksNoChange`, and its twin `TestSilentDepartedValidatorWithAQueuedRationaleBlocksAChange`. The script `operations/upgrade-blocks-changes-after-finished-handover` passes.
+**Tests.** `TestSilentDepartedValidatorWithDurableRationalesBlocksNoChange`, and `TestRationaleIsDurableOnlyIfMoreThanFValidatorsServeItAsSuch`. The script `operations/upgrade-blocks-changes-after-finished-handover` passes.
 
 **Cost.** The scan reads each entry back to the validator's last text, which can outlast the timeout on a large log. The command then refuses as before.
 
-**What remains.** On a log from before release 0.4, the successor asks the departed validator for its earlier texts (V5-2), which are in no order. If that one is gone, the change still needs `--abandon-rationales`. `TestSuccessorNeedsNoDepartedValidatorThatHadConvertedItsRationales` is expected to fail.
+## Logs from before release 0.4
+
+There the successor also asks the departed validator for its earlier texts (V5-2), which are in no order. If that one was gone, the change still needed `--abandon-rationales`.
+
+**Fix.** While the departed validator is silent, the successor searches the durable bundles for each text, and needs that validator only for the others.
+
+**Tests.** `TestSuccessorNeedsNoDepartedValidatorThatHadConvertedItsRationales`, its twin `TestSuccessorNeedsTheDepartedValidatorForItsOnlyUnconvertedRationale`, and on processes `TestChangeNeedsNoDepartedValidatorWhoseEarlierRationalesAreDurable`.
+
+**Cost.** One timeout of 10 s, and then the evidence and a search for each text.
+
+**What remains.** The client's scan of a validator that was down for long can outlast the command's timeout. A longer timeout helps, because the scan resumes within one command. `TestScanOfADepartureDoesNotReadEachEntryWithoutItsVote` is expected to fail.

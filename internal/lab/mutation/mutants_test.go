@@ -273,6 +273,11 @@ var mutants = []mutant{
 		"./internal/operator/domains", "TestAttestationWithoutItsDependencySupportsNothing", "owner_approval",
 	},
 	{
+		"a vote awaits the dispersal of its rationale",
+		[]patch{{"internal/server/voting/rationales.go", "t.rationale != nil && !v.rationales.IsDurable(t.rationale)", "false"}},
+		simPackage, "TestVoteWaitsWhileItsRationaleCannotBeDispersed", "before its rationale was durable",
+	},
+	{
 		"a verdict awaits the finality of its attempt",
 		[]patch{{"internal/server/replica/execution.go", "r.voter.AnswerRequests(executed.Result)", "r.voter.HandleFinalized(id, &ledger.Result{Admitted: executed.Result.Admitted})"}},
 		simPackage, "TestCertifiedAttemptRevealsNoVerdictBeforeItsFinality", "above its finalized height",

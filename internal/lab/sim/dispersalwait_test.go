@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"slices"
 	"testing"
 	"time"
 
@@ -85,6 +86,19 @@ func TestVotesBeyondTheBudgetOmitTheirRationales(t *testing.T) {
 			}
 			s.nodes[0].kill()
 			s.nodes[0].start()
+		}
+	})
+}
+
+// The silent validators lead in a row, and are more than the spare checkers.
+func TestSilentCheckersDelayVotesBriefly(t *testing.T) {
+	const maxLatency = 1500 * time.Millisecond
+	runScenario(t, func(s *simulation) {
+		s.startClusterWithConfig(committee{validatorCount: 22, byzantineCount: 2}, addRationales)
+		leaders := s.listLeaders(len(s.nodes))
+		s.runAfter(time.Second, func() { s.trackFault(s.blockLinks(leaders[:5], leaders[5:])) })
+		if worst := slices.Max(s.measureLatencies(leaders[5:], 40*time.Millisecond, 3*time.Second)); worst > maxLatency {
+			s.failf("the slowest decision took %v, expected at most %v", worst, maxLatency)
 		}
 	})
 }

@@ -138,8 +138,9 @@ func (s *orphanScenario) checkVoteCounts(nodes []*node, expected uint32) {
 	}
 }
 
+// The votes have no rationales, whose dispersal would delay them too.
 func TestOrphanedAttemptsRevealNoVoteAndUseNoAttempt(t *testing.T) {
-	runOrphanScenario(t, func(s *orphanScenario) {
+	runOrphanScenarioWithConfig(t, func(*process, *replica.Config) {}, func(s *orphanScenario) {
 		s.orphanNextAttempt(func() { s.orderCopy(s.leaders[1], 0, time.Minute) })
 		s.orphanNextAttempt(func() { s.orderCopy(s.leaders[0], 1, time.Minute) })
 		s.checkCallsPerJudge(2)

@@ -2,6 +2,7 @@ package rationale
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	// Slow rounds must cause no polls and further copies. So the first poll waits up to firstAcknowledgementTimeout for any acknowledgement
 	// in the ledger, and in all for slowRoundFactor times as long as that took, but at most maxPollInterval after it.
 	firstAcknowledgementTimeout, slowRoundFactor = 4 * time.Second, 4
+	// Checks are overdue both checkTimeout and checkBlockCount blocks after the ledger has shown a quorum of shards.
+	checkTimeout, checkBlockCount = 200 * time.Millisecond, 2
 )
 
 // SendFunc delivers a message to a peer, which may be the sender itself, in a later turn of the loop.
@@ -85,6 +88,9 @@ type dispersal struct {
 	// sentAt is the time of the first offers. isAcknowledged is set once the ledger has shown an acknowledgement.
 	sentAt         time.Duration
 	isAcknowledged bool
+	// checksDueAt and checksDueHeight are 0 until a quorum has stored the bundle. checksDueHeight is math.MaxUint64 once spare checkers were asked.
+	checksDueAt     time.Duration
+	checksDueHeight uint64
 	// probeAt is the time of the next poll of the interrupted validators, which has no backoff.
 	probeAt time.Duration
 }
@@ -105,6 +111,7 @@ func (d *Disperser) sendOffer(holder int, offer *pb.RationaleOffer) {
 }
 
 func (d *Disperser) runTick() {
+	d.replaceOverdueCheckers()
 	switch now := d.config.Scheduler.GetElapsed(); {
 	case d.current != nil && !d.awaitsAcknowledgement(now) && now >= d.current.pollAt:
 		d.pollHolders(now)
@@ -258,6 +265,22 @@ func (d *Disperser) pollHolders(now time.Duration) {
 	}
 	for holder := range current.polled.All() {
 		d.sendOffer(holder, &pb.RationaleOffer{Bundle: current.bundle})
+	}
+}
+
+// replaceOverdueCheckers does not wait for the first poll, which a change of the leader postpones like slow rounds.
+func (d *Disperser) replaceOverdueCheckers() {
+	current, now := d.current, d.config.Scheduler.GetElapsed()
+	if current == nil || d.config.GetProgress == nil {
+		return
+	}
+	switch progress := d.config.GetProgress(current.bundle.GetEncoding()); {
+	case progress.StoredBy.Count() < d.config.Log.Committee.GetQuorumSize():
+	case current.checksDueHeight == 0:
+		current.checksDueAt, current.checksDueHeight = now+checkTimeout, progress.Height+checkBlockCount
+	case now >= current.checksDueAt && progress.Height >= current.checksDueHeight:
+		current.checksDueHeight = math.MaxUint64
+		d.sendMissingChecks(progress)
 	}
 }
 

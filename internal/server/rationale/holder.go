@@ -130,9 +130,9 @@ func (h *Holder) HandleOffer(peer int, offer *pb.RationaleOffer) {
 		h.sendReply(peer, offered, pb.RationaleProgress_RATIONALE_PROGRESS_CHECKED)
 	case isHeld && len(offer.GetPacked()) == 0:
 		h.sendReply(peer, offered, pb.RationaleProgress_RATIONALE_PROGRESS_STORED)
+	case !hasCapacity || !h.config.IsParticipating() || h.config.Finalized.IsCutOff():
 	case !isWithinBudget:
 		h.sendReply(peer, offered, pb.RationaleProgress_RATIONALE_PROGRESS_OVER_BUDGET)
-	case !hasCapacity || !h.config.IsParticipating() || h.config.Finalized.IsCutOff():
 	case isPoll:
 		h.sendReply(peer, offered, pb.RationaleProgress_RATIONALE_PROGRESS_MISSING)
 	default:

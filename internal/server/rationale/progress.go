@@ -8,6 +8,8 @@ import (
 
 // Progress is what the speculative ledger shows of a bundle of this validator.
 type Progress struct {
+	// Height is that of the ledger.
+	Height    uint64
 	IsDurable bool
 	// StoredBy and CheckedBy are empty if IsDurable is set.
 	StoredBy, CheckedBy validatorset.Set
@@ -20,7 +22,7 @@ type Progress struct {
 func (h *Holder) GetOwnProgress(encoding *pb.Encoding) Progress {
 	state, own := h.config.Speculative, &pb.RationaleBundle{Author: h.authors[h.config.Self].name, Encoding: encoding}
 	progress := Progress{IsDurable: hasSameRoot(state.GetLastRationaleBundle(own.GetAuthor()), own), Responsive: state.GetResponsive()}
-	progress.UnsealedCount = state.CountUnsealedRationaleBundles(own.GetAuthor())
+	progress.Height, progress.UnsealedCount = state.GetCheckpoint().GetHeight(), state.CountUnsealedRationaleBundles(own.GetAuthor())
 	for validator := range h.config.Log.Committee.GetSize() {
 		if state.HasRationaleAcknowledgement(validator, own, false) {
 			progress.StoredBy.Add(validator)
