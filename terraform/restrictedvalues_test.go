@@ -203,19 +203,21 @@ func TestHoldOnAVolumeOrSnapshotCoversTheObjectThatOwnsIt(t *testing.T) {
 	formatDevice := func(name string, isDeleted bool) string {
 		return fmt.Sprintf(`"arn":"arn:aws:ec2:r:1:instance/i-1",%q:[{"volume_id":"vol-1","snapshot_id":"snap-1","delete_on_termination":%t}]`, name, isDeleted)
 	}
+	const secret = "arn:aws:secretsmanager:r:1:secret:rds"
 	const image = `"arn":"arn:aws:ec2:r::image/ami-1","ebs_block_device":[{"snapshot_id":"snap-1","delete_on_termination":false}]`
 	root, retained := formatDevice("root_block_device", true), formatDevice("ebs_block_device", false)
 	for resource, covered := range map[string]string{
-		formatResource("aws_instance.a", "delete", root, ""):                                                volume,
-		formatResource("aws_instance.a", "create,delete", root, `"ami":"a"`):                                volume,
-		formatResource("aws_spot_instance_request.a", "delete", formatDevice("ebs_block_device", true), ""): volume,
-		formatResource("aws_instance.a", "update", retained, formatDevice("ebs_block_device", true)):        volume,
-		formatResource("aws_instance.a", "update", root, root+`,"instance_type":"a"`):                       "",
-		formatResource("aws_instance.a", "delete", retained, ""):                                            "",
-		formatResource("aws_ami_copy.a", "delete", image+`,"manage_ebs_snapshots":true`, ""):                snapshot,
-		formatResource("aws_ami.a", "delete", image+`,"manage_ebs_snapshots":false`, ""):                    "",
+		formatResource("aws_instance.a", "delete", root, ""):                                                                                 volume,
+		formatResource("aws_instance.a", "create,delete", root, `"ami":"a"`):                                                                 volume,
+		formatResource("aws_spot_instance_request.a", "delete", formatDevice("ebs_block_device", true), ""):                                  volume,
+		formatResource("aws_instance.a", "update", retained, formatDevice("ebs_block_device", true)):                                         volume,
+		formatResource("aws_instance.a", "update", root, root+`,"instance_type":"a"`):                                                        "",
+		formatResource("aws_instance.a", "delete", retained, ""):                                                                             "",
+		formatResource("aws_ami_copy.a", "delete", image+`,"manage_ebs_snapshots":true`, ""):                                                 snapshot,
+		formatResource("aws_db_instance.a", "delete", `"arn":"arn:aws:rds:r:1:db:a","master_user_secret":[{"secret_arn":"`+secret+`"}]`, ""): secret,
+		formatResource("aws_ami.a", "delete", image+`,"manage_ebs_snapshots":false`, ""):                                                     "",
 	} {
-		for _, name := range []string{volume, snapshot} {
+		for _, name := range []string{volume, snapshot, secret} {
 			checkRestricted(t, parsePlan(formatResources(resource)), name, "data.delete", name == covered)
 			if change := mapLastChange(formatResources(resource)); isRestricted(change, name, "data.delete") != (name == covered) {
 				t.Errorf("%s affects %s, expected only %q", resource, getDescription(change, "affects"), covered)

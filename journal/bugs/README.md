@@ -266,6 +266,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-300](v5-300-creation-lacks-its-arn.md) | Open | An approved creation does not outdate an attestation of the object's absence |
 | [V5-301](v5-301-selector-drops-mark.md) | Closed | A name that a secret selects was logged |
 | [V5-302](v5-302-instance-destroys-held-volume.md) | Closed | The deletion of an instance destroyed a volume under a legal hold |
+| [V5-303](v5-303-interrupt-overrules-withdrawal.md) | Closed | After an interrupt, `apply` wrote a withdrawn change |
 | [V5-265](v5-265-late-claim-answer-passes.md) | Closed | a late answer to a claim passed after a withdrawal |
 | [V5-266](v5-266-no-successor-for-log-of-release-1.md) | Closed | a log of release 0.1 got no successor without data from after its upgrade |
 | [V5-267](v5-267-restart-ends-overflow-pause.md) | Closed | each restart of a paused validator grew its disk |

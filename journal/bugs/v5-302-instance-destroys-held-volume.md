@@ -6,7 +6,7 @@
 
 **Cause.** A restriction with an action skips the attributes of an object with an ARN of its own, so that a held key does not block its users. An instance owns its volumes, and only data stores listed what they own.
 
-**Fix.** In any AWS resource, a block that the change removes or alters adds its `volume_id`, or else its `snapshot_id`, to `terraform.affects`. A deletion that retains the volume or snapshot does not.
+**Fix.** In any AWS resource, a block that the change removes or alters adds its `volume_id`, or else its `snapshot_id`, to `terraform.affects`. A deletion that retains the volume or snapshot does not. A database also affects the secret in its block `master_user_secret`.
 Comparing all values of removed blocks was rejected: a held bucket would then have blocked the deletion of each load balancer that logs to it.
 
 **Test.** `TestHoldOnAVolumeOrSnapshotCoversTheObjectThatOwnsIt`.

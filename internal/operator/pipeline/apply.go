@@ -260,13 +260,10 @@ func (a *Applier) claimChanges(ctx context.Context, precondition *client.Precond
 	return key, ctx.Err()
 }
 
-// decideChanges collects no evidence for a change with a certificate, because new evidence would replace its decision or approval.
+// decideChanges collects no evidence for a submitted change, because new evidence would replace its decision, approval or withdrawal.
 func (a *Applier) decideChanges(ctx context.Context, workspace *terraform.Workspace) ([]Result, error) {
 	undecided := *workspace
-	undecided.Changes = slices.DeleteFunc(slices.Clone(workspace.Changes), func(change terraform.Change) bool {
-		_, err := os.Stat(workspace.GetCertificatePath(change))
-		return err == nil || change.GetAction() == terraform.ActionUnmapped
-	})
+	undecided.Changes = listChangesWithoutSubmission(workspace)
 	if len(undecided.Changes) > 0 {
 		if err := a.CollectEvidence(ctx, &undecided); err != nil {
 			return nil, fmt.Errorf("collect evidence: %w", err)

@@ -71,6 +71,9 @@ func submitChanges(ctx context.Context, cluster *client.Client, workspace *terra
 
 // submitChange stores a full certificate unless fullSlots is nil.
 func submitChange(ctx context.Context, cluster *client.Client, reader *requestReader, change terraform.Change, fullSlots *semaphore.Weighted) Result {
+	if err := recordSubmission(reader.workspace, change); err != nil {
+		return Result{Err: err}
+	}
 	// The certificate of an earlier submission must not pass the gate if this one stays undecided.
 	path := reader.workspace.GetCertificatePath(change)
 	if err := os.RemoveAll(path); err != nil {
