@@ -300,6 +300,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-317](v5-317-team-approves-kubernetes-names-outside-scope.md) | Closed | A team approved a Kubernetes change that affects names outside its scope |
 | [V5-318](v5-318-late-answer-to-other-claims.md) | Closed | Three checks still passed on a late answer |
 | [V5-319](v5-319-collected-denial-withdraws-nothing.md) | Closed | A denial beside an approval withdrew nothing |
+| [V5-330](v5-330-destroyed-names-outdate-nothing.md) | Closed | The objects that a Kubernetes change destroys outdated no evidence |
 
 ## The open bugs of release 0.3
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/protocol/rules"
 )
@@ -24,7 +25,9 @@ func (f *footprint) listWrites(r *rules.Rules) iter.Seq[conflictKey] {
 	if isApproved {
 		hasWildcard = strings.ContainsAny(f.resource, bundle.Wildcards) || slices.ContainsFunc(f.affectedNames, governance.IsUnidentifiedWrite)
 		for _, name := range f.affectedNames {
-			keys = appendSpellingKeys(keys, name, true)
+			if keys = appendSpellingKeys(keys, name, true); strings.HasPrefix(name, genesis.DeletionPrefix) {
+				keys = appendDestroyedKeys(keys, strings.TrimPrefix(name, genesis.DeletionPrefix))
+			}
 		}
 	}
 	// A proposer can give a resource or a part the name of a reserved key.
@@ -34,6 +37,22 @@ func (f *footprint) listWrites(r *rules.Rules) iter.Seq[conflictKey] {
 	}
 	slices.SortFunc(keys, func(a, b conflictKey) int { return bytes.Compare(a[:], b[:]) })
 	return slices.Values(slices.Compact(keys))
+}
+
+// appendDestroyedKeys appends the keys of a Kubernetes object, or of a cluster, a namespace or a type, whose objects the change does not list.
+func appendDestroyedKeys(keys []conflictKey, name string) []conflictKey {
+	const objectSegmentCount = 5 // kubernetes/CLUSTER/NAMESPACE/TYPE/NAME
+	names := []string{name, name + bundle.PartSeparator, name + bundle.SubtreeSuffix}
+	if strings.Count(name, "/")+1 < objectSegmentCount {
+		names = append(names, bundle.AnyKubernetesObject)
+	}
+	for _, ancestor := range bundle.AppendAncestors(nil, name) {
+		names = append(names, ancestor+bundle.SubtreeSuffix)
+	}
+	for _, written := range names {
+		keys = append(keys, bundle.ComputeFingerprint([]byte(written)))
+	}
+	return keys
 }
 
 // hasOnlyLiteralParts reports whether the change writes a part under a spelling that no other one reads, as a summary of version 4 can.

@@ -197,3 +197,31 @@ func TestPartThatIsOpenAtTheUpgradeConflictsInEverySpelling(t *testing.T) {
 	h.recordResult(resultApplied, writer)
 	h.applyChanges(h.commitDependent("group", "group#public"))
 }
+
+// V5-330.
+func TestApprovedKubernetesChangeOutdatesTheEvidenceAboutWhatItDestroys(t *testing.T) {
+	const claim = "kubernetes/prod/team/persistentvolumeclaims/data"
+	for _, test := range []struct {
+		destroyed, dependency string
+		expected              pb.ClaimDenial
+	}{
+		{claim, claim, conflict},
+		{claim, "kubernetes/prod/team/persistentvolumeclaims/*", conflict},
+		{claim + "2", claim, accepted},
+		{claim, bundle.AnyKubernetesObject, accepted},
+		{"kubernetes/prod", bundle.AnyKubernetesObject, conflict},
+		{"kubernetes/prod/team", bundle.AnyKubernetesObject, conflict},
+		{"kubernetes/prod/_/snapshots.example.com", bundle.AnyKubernetesObject, conflict},
+		{"kubernetes/prod", "bucket/a", accepted},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			h := newClaimHarness(t)
+			reader := h.commitDependent("primary", test.dependency)
+			h.applyChanges(h.approveEscalation(h.escalateChange("writer", func(proposal *pb.Proposal) {
+				proposal.IdempotencyKey = "writer"
+				proposal.Change.Action, proposal.Change.Content = "kubernetes.delete", `{"kubernetes":{"affects":["kubernetes.delete:`+test.destroyed+`"]}}`
+			})))
+			h.requireClaim(test.expected, proposerName, reader)
+		})
+	}
+}
