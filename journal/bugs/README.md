@@ -282,6 +282,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-278](v5-278-outage-blocks-sample.md) | Closed | a lineage's outage in one domain blocked `sample` in another |
 | [V5-274](v5-274-overload-test-depends-on-seed.md) | Closed | a simulator test of slow evidence depended on its seed |
 | [V5-280](v5-280-sealer-retries-lost-header.md) | Closed | a lost header stopped a validator's sealing for good |
+| [V5-281](v5-281-partial-redaction-false-alarm.md) | Closed | an intact object was reported as replaced after a partial redaction |
 | [V5-282](v5-282-recovery-awaits-hung-store.md) | Closed | `recover` waited for a hung store that it did not need |
 | [V5-279](v5-279-explain-misses-unproven-waiver.md) | Closed | `explain` gave no warning for a commit that the offline gate refuses |
 | [V5-320](mb2-withheld-votes-stop-slow-quorum.md#v5-320) | Open | liars can keep an extended term after a second heal |

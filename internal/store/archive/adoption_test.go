@@ -337,6 +337,26 @@ func TestZerosOfAnEntryThatARedactionOmitsAreNoForgery(t *testing.T) {
 	}
 }
 
+func TestZerosOfAnEntryThatARedactionOmitsAreNoForgeryAfterTheLossOfTheDataDirectory(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	bundle, env := v.findFirstBundle(), v.services[3].env
+	listed := require.Value(format.DecodeEntry(bundle.Bundles[0].Entry))
+	listed.Index = bundle.Segment.GetEndIndex()
+	v.redactEntries(listed)
+	require.NoError(t, env.Bucket.Delete(env.FormatOwnKey(bundle.Segment)))
+	v.advanceFor(time.Minute)
+	originals := v.cluster.nodes[3].readBucket("-shard-")
+	v.enterEpoch(v.cluster.fixture.Log, 3)
+	v.redactEntries(listed)
+	var output strings.Builder
+	v.services[3].env.Logger = slog.New(slog.NewTextHandler(&output, nil))
+	v.advanceFor(2 * time.Minute)
+	if v.checkVerified(3, originals); strings.Contains(output.String(), "ERROR") {
+		t.Errorf("the log is %q, expected no error", output.String())
+	}
+}
+
 // A listing cannot check the header's root in a key.
 func TestListedKeysWithoutObjectsCauseNoCheckOfAllObjects(t *testing.T) {
 	t.Parallel()

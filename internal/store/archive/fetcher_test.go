@@ -65,7 +65,7 @@ func TestRestorationFasterThanTheReadQuotaCompletes(t *testing.T) {
 		service.server.repairQuotas[0].ChargeBytes(0, 3600*readquota.ClusterRate)    // Each span is refused.
 	}
 	restoreErr := errors.New("the restoration has not finished")
-	restoring.repairer.Reconciler.Restorer.RestoreObject(segment, nil, func(err error) { restoreErr = err })
+	restoring.repairer.Reconciler.Restorer.RestoreObject(segment, func(err error) { restoreErr = err })
 	v.runFor(time.Minute)
 	require.NoError(t, restoreErr)
 	if !bytes.Equal(require.Value(bucket.Get(key)), original) {

@@ -67,7 +67,7 @@ func TestRebuildSlowsDownButContinuesWhileEvidenceWaitsForACore(t *testing.T) {
 	measureRebuild := func(queueTime time.Duration) (duration time.Duration) {
 		startedAt := v.now
 		v.decodeTime = queueTime
-		v.services[0].repairer.Reconciler.Restorer.RestoreObject(env.GetCatalog()[0], nil, func(err error) {
+		v.services[0].repairer.Reconciler.Restorer.RestoreObject(env.GetCatalog()[0], func(err error) {
 			duration = require.Value(v.now-startedAt, err)
 		})
 		v.runFor(time.Minute)

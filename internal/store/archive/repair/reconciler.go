@@ -269,13 +269,13 @@ func (r *reconciler) rebuildSegment(number uint64, done func(time.Duration)) {
 			return
 		}
 		// After ErrUnreadable the object is replaced, and another rebuild would not help.
-		r.restoreObject(segment, nil, func(err error) { finish(err == nil || errors.Is(err, objectstore.ErrUnreadable), err) })
+		r.restoreObject(segment, func(err error) { finish(err == nil || errors.Is(err, objectstore.ErrUnreadable), err) })
 	})
 }
 
-func (r *reconciler) restoreObject(segment *pb.Segment, inspectRows func(format.EvidenceRows), done func(error)) {
+func (r *reconciler) restoreObject(segment *pb.Segment, done func(error)) {
 	lossCount := r.BucketLosses.Count
-	r.Restorer.RestoreObject(segment, inspectRows, func(err error) {
+	r.Restorer.RestoreObject(segment, func(err error) {
 		if err == nil {
 			r.markVerified(segment.GetNumber(), lossCount)
 			r.Probe.addRebuilt(segment.GetNumber())
@@ -303,28 +303,17 @@ func (r *reconciler) verifySegment(number uint64, done func(time.Duration)) {
 		case segment != nil && errors.Is(err, fs.ErrNotExist): // A listing proves no object, so this implies no other loss.
 			r.markDamaged(format.MakeRangeOf(number))
 		case errors.Is(err, errForgedObject):
-			r.restoreObject(segment, func(rows format.EvidenceRows) { r.reportForgery(number, rows) }, finish)
+			r.env.Logger.Error("an adopted object is wrong and is replaced", "segment", number, "error", err)
+			r.restoreObject(segment, finish)
 			return
 		case errors.Is(err, errUnprovable):
-			r.restoreObject(segment, nil, finish)
+			r.restoreObject(segment, finish)
 			return
 		case segment != nil:
 			r.reportReadFailure(number, err)
 		}
 		finish(err)
 	})
-}
-
-// reportForgery omits a segment with an entry that has a redacted manifest, but that no redaction lists.
-// Honest objects differ in its row, because those that were built after the redaction have zeros.
-func (r *reconciler) reportForgery(number uint64, rows format.EvidenceRows) {
-	withheld, _ := r.env.ListWithheldRows(number)
-	for offset, row := range rows {
-		if !withheld.Contains(offset) && r.env.Store.GetRedactions().FindBundle([]byte(row.ManifestDigest)) != nil {
-			return
-		}
-	}
-	r.env.Logger.Error("an adopted object is wrong and is replaced", "segment", number, "error", errForgedObject)
 }
 
 // refillSegment rebuilds an object that has zeros for lost evidence, in case enough shards have returned.
@@ -343,7 +332,7 @@ func (r *reconciler) refillSegment(number uint64, done func(time.Duration)) {
 		if err != nil {
 			finish(err)
 		} else {
-			r.restoreObject(segment, nil, finish)
+			r.restoreObject(segment, finish)
 		}
 	})
 }

@@ -71,7 +71,6 @@ type restoration struct {
 	layout       format.Layout
 	rows         []byte
 	done         func(error)
-	inspectRows  func(format.EvidenceRows)
 }
 
 // runLoader is a read.Reader or a read.Span.
@@ -85,8 +84,7 @@ type restoreStep struct {
 	copyRows  func(runLoader) error
 }
 
-// RestoreObject passes inspectRows, if it is not nil, the rows of the bundles before the upload.
-func (s *restorer) RestoreObject(segment *pb.Segment, inspectRows func(format.EvidenceRows), done func(error)) {
+func (s *restorer) RestoreObject(segment *pb.Segment, done func(error)) {
 	layout, err := s.env.GetLayout(segment)
 	if err != nil || s.getMaxActiveCount() == 0 {
 		done(cmp.Or(err, errUploadsFail))
@@ -99,7 +97,7 @@ func (s *restorer) RestoreObject(segment *pb.Segment, inspectRows func(format.Ev
 		}
 		s.throttle.memory.acquireWeight(layout.GetRowsSize(segment), func(release func()) {
 			r := &restoration{restorer: s, segment: segment, layout: layout, evidenceRows: format.EvidenceRows{}, rows: make([]byte, layout.GetRowsSize(segment))}
-			r.inspectRows, r.done = inspectRows, func(err error) {
+			r.done = func(err error) {
 				release()
 				done(err)
 			}
@@ -248,9 +246,6 @@ func (r *restoration) runBatches(steps []restoreStep, batchSize int, done func(e
 }
 
 func (r *restoration) uploadObject() {
-	if r.inspectRows != nil {
-		r.inspectRows(r.evidenceRows)
-	}
 	lostRows := r.losses.SelectLostRows(r.evidenceRows)
 	r.writer.RunWrite(func() error {
 		return r.env.PutObject(r.segment, r.layout.FinishObject([][]byte{r.rows}, r.env.Log.ID, r.segment), r.evidenceRows, lostRows)

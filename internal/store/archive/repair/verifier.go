@@ -21,7 +21,8 @@ const (
 	// MaxActiveVerifications is also the number of fingerprints that a validator computes for one peer at a time.
 	MaxActiveVerifications = 2
 	// maxCodewordAttempts subsets of the fingerprints are tried after each answer.
-	maxCodewordAttempts = 64
+	maxCodewordAttempts  = 64
+	maxScannedEntryBytes = 256 << 10
 )
 
 var (
@@ -142,10 +143,37 @@ func (v *verifier) proveRows(unproven *unprovenObject, header *pb.SegmentHeader,
 		}
 		v.fetchFingerprint(request, layout, func(expected []byte, err error) {
 			if err == nil && !bytes.Equal(own, expected) {
-				err = errForgedObject
+				v.explainMismatch(segment.GetFirstIndex(), segment.GetEndIndex(), finish)
+			} else {
+				finish(err)
 			}
-			finish(err)
 		})
+	})
+}
+
+// explainMismatch passes done errForgedObject, unless an entry from firstIndex on has a redacted manifest but is in no redaction.
+// Honest objects differ in its row, because those that were built after the redaction have zeros. The result is then errUnprovable.
+func (v *verifier) explainMismatch(firstIndex, endIndex uint64, done func(error)) {
+	if firstIndex >= endIndex || v.env.CountRedactedBundles() == 0 {
+		done(errForgedObject)
+		return
+	}
+	read.Run(v.inspector.readers, func(r *read.Reader) ([][]byte, error) {
+		return r.GetEntries(firstIndex, endIndex-firstIndex, maxScannedEntryBytes)
+	}, func(entries [][]byte, err error) {
+		if err != nil {
+			done(errProofDelayed)
+			return
+		}
+		for offset, entry := range entries {
+			if v.env.IsRedacted(entry) && !slices.ContainsFunc(v.env.Store.GetRedactions().ListBundles(), func(withheld *pb.WithheldBundle) bool {
+				return withheld.GetBundle().GetEntryIndex() == firstIndex+uint64(offset)
+			}) {
+				done(errUnprovable)
+				return
+			}
+		}
+		v.explainMismatch(firstIndex+uint64(max(len(entries), 1)), endIndex, done)
 	})
 }
 
