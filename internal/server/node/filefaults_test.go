@@ -19,10 +19,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/lab/filefault"
+	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/internal/lab/simnode"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
@@ -71,6 +74,25 @@ func listFilesByKind(t *testing.T, config node.Config) map[string][]string {
 	return pathsByKind
 }
 
+func hasKinds(pathsByKind map[string][]string, kinds ...string) bool {
+	return !slices.ContainsFunc(kinds, func(kind string) bool { return pathsByKind[kind] == nil })
+}
+
+// redactNewEntry submits a proposal with a note of its own, and redacts that.
+func redactNewEntry(t *testing.T, deployment *devnet.Deployment, c *client.Client) {
+	evidence := require.Value(bundle.New([]bundle.Item{{Name: "note.txt", Kind: "note", Content: []byte("a note that is redacted")}}))
+	decision := require.Value(c.Submit(t.Context(), client.Request{Change: &pb.Change{Action: "dns.update", Resource: "zone", Content: "{}"}, Bundle: evidence}))
+	state := require.Value(c.GetGovernance(t.Context()))
+	signed := require.Value(state.DraftRedaction("test", require.Value(governance.SelectItemDigests(evidence.Manifest, "note.txt")), decision.Entry))
+	for index, path := range deployment.ListOperatorKeyPaths(state.Log) {
+		signed.Signatures = append(signed.Signatures, &pb.OperatorSignature{
+			Operator:  state.Log.Configuration.GetOperators().GetMembers()[index].GetName(),
+			Signature: require.Value(signing.ReadKeyFile(path)).Sign(signing.BuildActionMessage(state.Log.ID, signed.GetAction())),
+		})
+	}
+	require.Value(c.SubmitAction(t.Context(), signed))
+}
+
 // startStoppableNode returns a function that stops the validator and waits for it.
 func startStoppableNode(t *testing.T, config node.Config, files vfs.FS) (stopNode func()) {
 	ctx, cancel := context.WithCancel(t.Context())
@@ -111,6 +133,9 @@ func requireConfirmedData(t *testing.T, log *genesis.Log, config node.Config, fi
 	if recovered.Safety == nil {
 		t.Fatal("the data directory has no voting state")
 	}
+	if proofs, err := storage.ReadEpochs(files, config.DataDirectory); len(proofs) == 0 {
+		t.Fatalf("the data directory has no proof of the second epoch: error %v", err)
+	}
 }
 
 // TestEachKindOfFileSurvivesEachFault damages all files of one kind under a running validator. The validator must repair them
@@ -120,7 +145,9 @@ func TestEachKindOfFileSurvivesEachFault(t *testing.T) {
 	for faultName, applyFault := range filefault.Faults {
 		t.Run(faultName, func(t *testing.T) {
 			t.Parallel()
-			deployment := createDeployment(t)
+			smallSegments := require.Value(scenario.Load(scenario.DefaultName))
+			smallSegments.Archive.SegmentBytes = 64 << 10
+			deployment := require.Value(devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: 4, Scenario: smallSegments}))
 			config, files := require.Value(node.ReadConfig(deployment.GetNodeConfigPath(damagedValidator))), filefault.New()
 			c := startNodes(t, deployment, vfs.Default, vfs.Default, vfs.Default)
 			var entries []*pb.Entry
@@ -142,6 +169,12 @@ func TestEachKindOfFileSurvivesEachFault(t *testing.T) {
 			commitAndRepair()
 			require.NoError(t, devnet.EndEpoch(t.Context(), c, deployment.GetClientConfigPath())) // It causes a snapshot and the epochs file.
 			waitForStatus(t.Context(), t, c, damagedValidator, func(status *pb.GetStatusResponse) bool { return status.GetEpoch() > genesis.Epoch })
+			redactNewEntry(t, deployment, c)
+			for !hasKinds(listFilesByKind(t, config), "data/redactions", "data/archive/N/N/N-N-shard-3", "data/archive/N/anchor-sealed-N", "data/archive/N/index-N/N-N/manifest") {
+				if commitAndRepair(); len(entries) > 500 {
+					t.Fatalf("the kinds of files are %q, expected a redaction and a sealed segment", slices.Sorted(maps.Keys(listFilesByKind(t, config))))
+				}
+			}
 			commitAndRepair()
 			for _, kind := range slices.Sorted(maps.Keys(listFilesByKind(t, config))) {
 				t.Logf("damaging %s", kind)
