@@ -152,7 +152,7 @@ type logReader struct {
 	client   *Client
 	yield    func(*verify.Decision, error) bool
 	position logPosition
-	// source, if not nil, has served every page from sourceSince on.
+	// source, if not nil, is asked first, and has served every page from sourceSince on.
 	source      *endpoint
 	sourceSince time.Time
 }
@@ -194,9 +194,16 @@ func (r *logReader) readBacklog(ctx context.Context) bool {
 	return true
 }
 
+// selectSource replaces the source after sourceRotationTime. It ranks the previous one last, because other calls
+// share the pool's rotation, which can therefore return to the same validator each time.
 func (r *logReader) selectSource() *endpoint {
-	if time.Since(r.sourceSince) > sourceRotationTime {
-		r.source = nil
+	if previous := r.source; previous != nil && time.Since(r.sourceSince) > sourceRotationTime {
+		r.source, r.sourceSince = r.client.pool.selectEndpoint(func(candidate *endpoint) int {
+			if candidate == previous {
+				return 1
+			}
+			return 0
+		}), time.Now()
 	}
 	return r.source
 }
