@@ -47,3 +47,19 @@ func TestPublicValueThatEqualsASecretIsLogged(t *testing.T) {
 	_, err := readSavedPlan(t, strings.Replace(text, `"root_module":{`, `"root_module":{"resources":[{"address":"aws_sns_topic.a"}],`, 1), `resource "aws_sns_topic" "a" { name = var.stage }`).ListChanges(nil)
 	knownbug.ExpectFailure(t, "V4-36", err, "contains a value of var.a")
 }
+
+// The shipped policy refuses an access.grant without an expiry, and operators cannot approve a refusal.
+func TestNarrowingToAnotherConditionOperatorIsNoNewGrant(t *testing.T) {
+	checkNarrowing := func(operator string) error {
+		formatValues := func(operator, limit string) string {
+			return formatRolePolicy(`{"Effect":"Allow","Action":"s3:GetObject","Resource":"*","Condition":{"` + operator + `":{"aws:MultiFactorAuthAge":` + limit + `}}}`)
+		}
+		update := `"actions":["update"],"before":` + formatValues("NumericLessThan", "3600") + `,"after":` + formatValues(operator, "600")
+		if action := listChanges(t, formatPlan("aws_iam_role_policy", update))[0].GetAction(); action == "access.grant" {
+			return errors.New("the narrowing maps to " + action)
+		}
+		return nil
+	}
+	require.NoError(t, checkNarrowing("NumericLessThan"))
+	knownbug.ExpectFailure(t, "V5-351", checkNarrowing("NumericLessThanEquals"), "maps to access.grant")
+}

@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -83,16 +85,21 @@ func TestCommitsResumeDespiteCensoringLeadersAndTheLargestBackoff(t *testing.T) 
 }
 
 func TestStoredLongLeaderTimeoutStillCoversSlowRounds(t *testing.T) {
-	for name, slowDown := range map[string]func(*node){
-		"disks": func(n *node) { n.drawSyncTime = func() time.Duration { return 1500 * time.Millisecond } },
-		"links": func(n *node) { n.resources.networkFactor = linkBytesPerSecond / 10_000 },
+	for name, test := range map[string]struct {
+		slowDown func(*node)
+		bugID    string
+	}{
+		"disks":            {slowDown: func(n *node) { n.drawSyncTime = func() time.Duration { return 1500 * time.Millisecond } }},
+		"links of 30 KB/s": {slowDown: func(n *node) { n.resources.networkFactor = linkBytesPerSecond / 30_000 }},
+		"links of 10 KB/s": {slowDown: func(n *node) { n.resources.networkFactor = linkBytesPerSecond / 10_000 }, bugID: "V5-350"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
 				s.startCluster(committee{validatorCount: 7, byzantineCount: 1, leaderTimeoutMs: 4000})
-				applyFault(s.nodes, slowDown, nil)
-				s.getLeader(s.getTerm()).kill()
-				ingress := s.getLeader(s.getTerm() + 2)
+				applyFault(s.nodes, test.slowDown, nil)
+				firstTerm := s.getTerm()
+				s.getLeader(firstTerm).kill()
+				ingress := s.getLeader(firstTerm + 2)
 				for range 3 {
 					s.submit(requestOptions{ingress: ingress, hedgeDelay: time.Minute})
 					s.runFor(30 * time.Second)
@@ -100,6 +107,15 @@ func TestStoredLongLeaderTimeoutStillCoversSlowRounds(t *testing.T) {
 				if commitCount := countCommits(s.requests); commitCount != len(s.requests) {
 					s.failf("%d of %d proposals committed, expected all", commitCount, len(s.requests))
 				}
+				var violation error
+				if changeCount := s.getTerm() - firstTerm; changeCount != 1 {
+					violation = fmt.Errorf("%d leader changes, expected only that of the killed leader", changeCount)
+				}
+				if test.bugID != "" {
+					s.checker.checkReplicas() // ExpectFailure ends the test before the final check.
+					knownbug.ExpectFailure(t, test.bugID, violation, "leader changes")
+				}
+				require.NoError(t, violation)
 			})
 		})
 	}

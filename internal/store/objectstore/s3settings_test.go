@@ -1,7 +1,9 @@
 package objectstore
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -18,10 +20,21 @@ func setAccessKey(t *testing.T) {
 
 func TestAddressingSelectsTheHost(t *testing.T) {
 	setAccessKey(t)
-	for addressing, expected := range map[string]string{"path": "store.example/archive/a", "virtual-hosted": "archive.store.example/a"} {
-		b := require.Value(openS3Bucket(t.Context(), S3Config{URL: "https://store.example/archive", Region: "r", Addressing: addressing}))
-		if location := require.Value(b.client.PresignedGetObject(t.Context(), b.name, "a", time.Minute, nil)); location.Host+location.Path != expected { // It sends no request.
-			t.Errorf("URL is %s, expected %s", location, expected)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("ETag", `"0"`)
+		response.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		fmt.Fprint(response, request.Host+request.URL.Path)
+	}))
+	defer server.Close()
+	for addressing, expected := range map[string]string{"path": "store.example/archive/prefix/a", "virtual-hosted": "archive.store.example/prefix/a"} {
+		b := require.Value(openS3Bucket(t.Context(), S3Config{URL: "http://store.example/archive/prefix", Region: "r", Addressing: addressing}))
+		transport := b.client.CredContext().Client.Transport.(checkingTransport).RoundTripper.(*http.Transport)
+		transport.Proxy = nil
+		transport.DialContext = func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return (&net.Dialer{}).DialContext(ctx, network, server.Listener.Addr().String())
+		}
+		if location := string(require.Value(b.Get("a"))); location != expected {
+			t.Errorf("with addressing %q, the server got a request for %s, expected %s", addressing, location, expected)
 		}
 	}
 }
