@@ -20,6 +20,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Protocol version 3](decisions/protocol-version-3.md)
 - [Upgrading a version 1 log](decisions/upgrade.md)
 - [Lessons from fixing the bugs of release 0.4](decisions/fixing-release-0.4.md)
+- [The narrowed promises](decisions/narrowed-promises.md)
 
 ### Consensus and recovery
 

@@ -35,13 +35,19 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [L27](l27-history-exceeds-limit.md) | Closed | the history of writes exceeded its limit |
 | [L30](l30-dropped-proposal-uses-attempt.md) | Open | a proposal that an epoch change drops uses an attempt (open) |
 | [L31](l31-receipt-does-not-prove-waiver.md) | Open | a receipt did not prove its waiver |
+| [L33](l33-slow-link-test.md) | Closed | the test of slow links accepted needless leader changes |
+| [L34](l34-mutant-pattern.md) | Closed | a mutant accepts either of two failures |
+| [L38](l38-harmful-commits-in-tests.md) | Closed | two tests permit harmful commits |
 | [L39](l39-goodput-without-margin.md) | Closed | A flood leaves very slow CPUs under 90% of their goodput |
+| [L40](l40-adapted-reproductions.md) | Closed | adapted reproductions, and a test that sent no request |
+| [L43](l43-skipped-tests.md) | Closed | tests that skip without a kernel feature or Python |
 | [L46](l46-snapshot-without-proof.md) | Closed | a snapshot replaced a damaged log without a proof |
 | [L47](l47-damaged-validator-adopts-second-history.md) | Closed | a damaged validator adopted a second history |
 | [L48](l48-small-hot-window-stops-commits.md) | Closed | validators with a smaller hot window stopped for good |
 | [MB2](mb2-withheld-votes-stop-slow-quorum.md) | Closed | liars that withheld their votes stopped a slow quorum for good |
 | [OA8](oa8-backup-serves-redacted-item.md) | Closed | a read-only backup served a redacted item |
 | [P1](p1-vote-precedes-its-rationale.md) | Closed | a rationale was lost with its author's disk just after the vote |
+| [P23](p23-final-log-read-too-early.md) | Closed | a fault run's final log was two entries short of a checkpoint |
 | [P24](p24-long-block-interval.md) | Closed | a long block interval broke the 10 s |
 | [V4-1](v4-1-small-window-pauses-admission.md) | Open | a small hot window paused admission for four evidence timeouts |
 | [V4-5](v4-5-claim-without-result.md) | Closed | an interrupted `apply` left a claim without a result |
@@ -52,7 +58,9 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V4-36](v4-36-member-of-local-value.md) | Open | A public value counted as a secret |
 | [V4-55](v4-55-wildcard-for-computed-id.md) | Open | Every restriction blocks another provider's resource that has a secret |
 | [V4-37](v4-37-sibling-of-restricted-object.md) | Closed | One segment of a restricted name blocked a resource |
+| [V4-40](v4-40-follower-lag.md) | Closed | `FollowLog` lagged by over 8 s |
 | [V4-45](v4-45-large-bucket-with-object-lock.md) | Open | The attestor times out on a large bucket with Object Lock |
+| [V4-48](v4-48-state-growth-test.md) | Closed | the test of state growth was replaced after a failure |
 | [V4-50](v4-50-votes-differ-from-sample.md) | Closed | `apply --votes` accepted a file that differed from the logged sample |
 | [V4-51](v4-51-report-counts-other-labels.md) | Closed | the report counted labels that a calibration leaves out |
 | [V4-54](v4-54-observed-call-executed-again.md) | Closed | An observed call was executed again |
@@ -302,6 +310,8 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-318](v5-318-late-answer-to-other-claims.md) | Closed | Three checks still passed on a late answer |
 | [V5-319](v5-319-collected-denial-withdraws-nothing.md) | Closed | A denial beside an approval withdrew nothing |
 | [V5-330](v5-330-destroyed-names-outdate-nothing.md) | Closed | The objects that a Kubernetes change destroys outdated no evidence |
+| [V5-350](l33-slow-link-test.md#v5-350) | Open | links of 10 KB/s replace honest leaders |
+| [V5-351](v5-351-narrowing-refused.md) | Open | a narrowing of an IAM condition is refused |
 
 ## The open bugs of release 0.3
 

@@ -13,3 +13,10 @@ Sending the request to `f+1` validators first only shows it to more of them. So 
 A second implementation in JavaScript would have to repeat some twenty decoders and their limits, and each difference would be a leak again.
 
 **Test.** `api/one-validator-stores-secret-of-javascript-client`, an expected failure.
+
+## Review
+
+A model that did not write the argument checked it, by reading.
+
+- **It holds for plain HTTP.** Any validator that scans sees the plain text, and a refusal comes after the bytes have arrived. A private key fits into one rationale within the liar's budget. A scan by the holders would stop only the script's validator, which merely omits its own.
+- **It does not hold for the JavaScript client.** A scan in that client prevents the leak, and the size of the module is a cost. Under Node.js, the client could also run the scan in the `declog` executable, and refuse to submit without it. So that part is an open bug with a fix left to try, and no limit.

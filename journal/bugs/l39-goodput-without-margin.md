@@ -22,3 +22,5 @@ Two cases are new: that leader with stragglers that it awaits, and a congested r
 **Cost.** Every congested round is now doubled, by at most a seventh of the leader timeout. Liars whose attempts are most of those in the log and never get their evidence can cause that state. The effect on real machines was not measured.
 
 **Still open.** Most directed tests of the simulator run only seed 0.
+
+**Review.** A model that did not write the fix ran the test on seeds 0 to 3, and got 35 or 36 decisions per second on each. Its limits are those of release 0.4, so it is as strict.

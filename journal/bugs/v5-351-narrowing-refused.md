@@ -1,0 +1,11 @@
+# V5-351: a narrowing of an IAM condition is refused (open)
+
+Found by a model that checked [the narrowed promises](../decisions/narrowed-promises.md). Release 0.2 promised that the mapping never refuses a narrowing. Testers showed refusals ([N93](terraform.md#n93-narrowings-refused), T6), some forms were added, and the manual dropped the sentence.
+
+**Symptom.** An update from `NumericLessThan` 3600 to `NumericLessThanEquals` 600 maps to a new `access.grant`. The shipped policy refuses a grant without an expiry.
+
+**Cause.** `findImplyingValues` compares only equal operators, and the pairs in `stricterOperators`.
+
+**Not attempted.** One more pair would fix this case, but not the class, which needs a decision procedure for all operators. Escalating whatever is not proved would let an approval override the policy.
+
+**Test.** `TestNarrowingToAnotherConditionOperatorIsNoNewGrant`, an expected failure.
