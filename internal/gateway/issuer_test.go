@@ -46,7 +46,7 @@ func TestTokensOfAnIssuer(t *testing.T) {
 	_, err := authenticateToken(valid)
 	require.ErrorContains(t, err, "unavailable: OIDC discovery")
 	isUp.Store(true)
-	requireEqual(t, fmt.Sprint(require.Value(authenticateToken(valid))), "{ci:job-1 [bucket/web/*]}")
+	requireEqual(t, fmt.Sprint(require.Value(authenticateToken(valid))), "{ci:job-1 [bucket/web/*] []}")
 
 	unsigned := base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + strings.Split(valid, ".")[1] + "."
 	for token, expectedText := range map[string]string{
