@@ -13,3 +13,5 @@ A timeout certificate that release 0.4 has stored still verifies with the payloa
 The limit of `TestDecisionsInThreeRegionsTakeFewRoundTrips` is one round trip higher for that reason, which is why a first attempt had not been kept.
 
 **What the repetition had hidden.** The case `orphaned` of `TestRetryGetsTheVerdictsOfTheCallsInProgress` had orphaned nothing, because the next leader repeated the block. It now does.
+
+**Review of that case,** by a model that did not write the change: as strict. It still requires exactly one call per honest judge, and a refusal. Its ingress no longer sends inconsistent shards, which the other two cases still do.

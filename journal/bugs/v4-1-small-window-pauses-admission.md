@@ -19,3 +19,6 @@ It also copies the shards of all records of the evidence service, because the de
 
 **Changed tests.** The load of `TestFullWindowEndsTheOpenSegment` no longer fills the window, so that test now stops the object stores until it is full. It still fails without early seals.
 The new schedule also left `TestSignedRationalesSurviveCrashesOfTheirAuthor` with no vote before any of its six crashes. It now adds later crashes in that case.
+
+**Review of those tests,** by a model that did not write the changes. The first is as strict: its timeout is unchanged, and it fails if no ballot requests a seal.
+The second stopped at its first checked vote, and so checked only one on seed 0. It now always runs 12 crashes, which check 9 to 21 votes on seeds 0 to 7, and passes.

@@ -19,3 +19,6 @@ A third listed the forbidden spellings of four schemes. Two testers passed it wi
 **A test that the new policy exposed.** It gave the simulator another run, and `TestIngressBypassesPanelsOfValidatorsThatNeverEndorse` failed with 142 ms against a limit of 128 ms. It compared the maxima of two samples of 20, and with another seed commits take 142 ms after the faults have ended too. It now bounds the blocks of every commit, and the 90th percentile of the time.
 
 **Rejected design.** Comparing the names without their slashes needs a function that the predicates' environment lacks, and adding one changes which votes are valid.
+
+**Review of that test.** A model that did not write the change found it weaker: the two slowest commits had no bound in time. The old baseline was wrong, because healthy commits take up to 128 ms or about 162 ms, and a sample of 20 can lack the slow ones, as on seed 3.
+The slowest commit is now bounded again, with the old margin of 20 ms, against a baseline of 100 commits. The bound on the blocks stays. Seeds 0 to 7 pass.

@@ -69,38 +69,37 @@ func TestIngressBypassesPanelsOfValidatorsThatNeverEndorse(t *testing.T) {
 		s.startCluster(committee{validatorCount: 16, byzantineCount: 2, hasPanels: true})
 		faulty := s.nodes[4:6]
 		// dependentCount counts the chosen panels that contain both faulty validators. Such a panel cannot commit without them.
-		// latencies is sorted. Without any fault too, a few commits take up to 35 ms longer than the others with as many blocks.
-		measureLoad := func() (latencies []time.Duration, maxBlockCount uint64, maxJudgeCount, dependentCount int) {
-			for range 20 {
+		measureLoad := func(commitCount int) (maxLatency time.Duration, maxBlockCount uint64, maxJudgeCount, dependentCount int) {
+			for range commitCount {
 				submittedAt := s.now
 				r, judgeCount := s.submitAndCountJudges(requestOptions{})
 				r.checkOutcome(pb.Outcome_OUTCOME_COMMITTED, 0)
-				latencies, maxJudgeCount = append(latencies, r.decidedAt-submittedAt), max(maxJudgeCount, judgeCount)
+				maxLatency, maxJudgeCount = max(maxLatency, r.decidedAt-submittedAt), max(maxJudgeCount, judgeCount)
 				maxBlockCount = max(maxBlockCount, r.receipt.GetEntry().GetHeight()-r.receipt.GetEntry().GetDecision().GetFirstHeight())
 				members := s.log.FindDomain(r.source.Domain).FindPanel(r.receipt.GetEntry().GetDecision().GetPanel()).Members
 				if members.Contains(faulty[0].validator) && members.Contains(faulty[1].validator) {
 					dependentCount++
 				}
 			}
-			slices.Sort(latencies)
-			return latencies, maxBlockCount, maxJudgeCount, dependentCount
+			return maxLatency, maxBlockCount, maxJudgeCount, dependentCount
 		}
-		healthyLatencies, healthyBlockCount, panelSize, _ := measureLoad()
+		// Without any fault, about a tenth of the commits take 35 ms longer, so a baseline of 20 can lack them.
+		healthyLatency, healthyBlockCount, panelSize, _ := measureLoad(100)
 		for _, n := range faulty {
 			n.setBehaviors(adversary.BadJustifications)
 		}
-		measureLoad()
-		latencies, blockCount, judgeCount, dependentCount := measureLoad()
-		latency, maxLatency := latencies[len(latencies)*9/10-1], slices.Max(healthyLatencies)+20*time.Millisecond
+		measureLoad(20)
+		latency, blockCount, judgeCount, dependentCount := measureLoad(20)
+		maxLatency := healthyLatency + 20*time.Millisecond
 		if latency > maxLatency || blockCount > healthyBlockCount || judgeCount > panelSize || dependentCount > 0 {
-			s.failf("after the detection, the 90th percentile is %v, a commit takes up to %d blocks and %d judges, and dependentCount is %d; expected at most %v, %d, %d and 0",
+			s.failf("after the detection, the slowest commit takes %v, a commit takes up to %d blocks and %d judges, and dependentCount is %d; expected at most %v, %d, %d and 0",
 				latency, blockCount, judgeCount, dependentCount, maxLatency, healthyBlockCount, panelSize)
 		}
 		for _, n := range faulty {
 			n.setBehaviors()
 		}
-		measureLoad()
-		if _, _, judgeCount, dependentCount := measureLoad(); judgeCount > panelSize || dependentCount == 0 {
+		measureLoad(20)
+		if _, _, judgeCount, dependentCount := measureLoad(20); judgeCount > panelSize || dependentCount == 0 {
 			s.failf("after the recovery, up to %d validators judge and dependentCount is %d, expected %d and at least 1", judgeCount, dependentCount, panelSize)
 		}
 	})

@@ -11,8 +11,8 @@ func TestSignedRationalesSurviveCrashesOfTheirAuthor(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startClusterWithFastJudge()
 		author, checkedCount := s.nodes[0], 0
-		// A vote follows its rationale by several rounds, so none may precede the first six crashes. Further ones come later.
-		for crashIndex := 0; crashIndex < 6 || checkedCount == 0 && crashIndex < 12; crashIndex++ {
+		// A vote follows its rationale by several rounds, so few precede the first six crashes. The others come later.
+		for crashIndex := range 12 {
 			firstIndex, stopLoad := len(s.checker.entries), s.startSteadyLoad(2*time.Millisecond)
 			s.runFor(author.judgeLatency + 100*time.Millisecond + time.Duration(max(crashIndex-5, 0))*20*time.Millisecond)
 			author.cutPower()
