@@ -107,7 +107,7 @@ func (l *gatewayLoad) ServeHTTP(response http.ResponseWriter, request *http.Requ
 		"tools/call":      `"result":{"content":[{"type":"text","text":"written"}]}`,
 	}[body.Get("method").Str]
 	if !isAnswered {
-		response.WriteHeader(http.StatusAccepted)
+		response.WriteHeader(http.StatusOK)
 		return
 	}
 	response.Header().Set("Content-Type", "application/json")

@@ -10,6 +10,6 @@
 
 **Tests.** `TestRunningInstanceFindsTheWithdrawalOfAnEvictedCall` and `TestNothingIsForwardedWhileWithdrawalsCannotBeSearched`. Both tests of three gateways now check that no commit overrules an earlier withdrawal.
 
-**Cost.** One round of two parallel searches before each claim. Writes are `unavailable` while the search fails, which after a start can depend on the archive. The refused retry can leave an unclaimed commit.
+**Cost.** One round of two parallel searches before each claim. The gateway's added latency for HTTP was 81 ms at the median in one run, against 4 to 5 ms measured earlier on another machine. Writes are `unavailable` while the search fails, which after a start can depend on the archive. The refused retry can leave an unclaimed commit.
 
 **Not chosen.** The ledger could deny a claim that has not seen the last withdrawal, as it does for restrictions in an observed domain. That would save the search, but adds state to the snapshot.
