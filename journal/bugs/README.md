@@ -181,6 +181,8 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-111](v5-111-ordinary-files-refused.md) | Closed | ordinary files were refused without their cause |
 | [V5-112](v5-112-lookups-stop-commits.md) | Closed | one client's lookups stopped all commits |
 | [V5-113](v5-113-backlog-fills-disk.md) | Closed | a backlog doubled the data on disk |
+| [V5-380](v5-380-full-disk-deletes-last-copy.md) | Closed | a full disk deleted the last copy of entries |
+| [V5-381](v5-381-full-disk-stops-eviction.md) | Open | a full disk stops eviction |
 | [V5-114](v5-114-overload-of-links.md) | Open | an overload of the links stopped all commits |
 | [V5-115](v5-115-unsealed-entries-never-arrive.md) | Closed | a returning validator never got the unsealed entries |
 | [V5-116](v5-116-catch-up-waits-for-silent-peers.md) | Open | catching up waited for dead and silent peers |

@@ -43,8 +43,6 @@ Limiting pending shards to half of the window at admission gave 2.45 MB, against
 **Admission.** Undecided shards get 3/8 of the window, and one domain 30% (`load/diskbacklog.go`). Such a backlog can be copied in one step. `TestVotesOfABacklogKeepTheDiskWithinTheHotWindow` passes.
 Its loop now stops adding requests while eight are refused, because thousands of retries took minutes. In `TestBacklogKeepsTheDiskWithinTheHotWindow`, the peers now have larger windows, so that the backlog still takes 3/4 of the measured one.
 
-**A full disk.** Eviction needed a manifest, and so a write. Each manifest now names the partitions that could go at any time. After a session has failed with `ENOSPC`, `storage.FreeDiskSpace` deletes the oldest of those, and the next start infers that from its missing first segment.
-A reserve file was rejected: the first failure would use it up, perhaps while the object stores are still down.
-`TestFullDiskOpensAfterEvictingArchivedHistory` shows it, and `TestFullDiskKeepsHistoryThatMayNotBeEvicted` is the twin. With four processes whose disks another file filled completely, all 20 further proposals committed, the slowest in 2 s, and `audit` passed.
+**A full disk.** The first fix deleted archived segments of a closed store, and [lost entries](v5-380-full-disk-deletes-last-copy.md). See [V5-381](v5-381-full-disk-stops-eviction.md).
 
-**Cost.** A backlog beyond 30% of the window is refused. A full disk costs a restart of the replica for each eighth of the window. If no closed partition is archived, nothing may be deleted, and the operator must free space. A read-only validator deletes nothing.
+**Cost.** A backlog beyond 30% of the window is refused.

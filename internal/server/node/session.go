@@ -51,9 +51,6 @@ func (n *node) superviseSessions(ctx context.Context) error {
 			return err
 		}
 		n.logger.Error("replica stopped", "error", err, "retry_in", reopenInterval)
-		if isDiskFull(err) && !n.config.IsReadOnly {
-			n.freeDiskSpace()
-		}
 		select {
 		case <-time.After(reopenInterval):
 		case <-ctx.Done():
@@ -67,15 +64,6 @@ func isDiskFull(err error) bool {
 }
 
 func isDiskFailure(err error) bool { return isDiskFull(err) || storage.IsReadFault(err) }
-
-// freeDiskSpace runs between two sessions. Ordinary eviction needs an open store, which a full disk prevents.
-func (n *node) freeDiskSpace() {
-	if count, err := storage.FreeDiskSpace(n.getStoreOptions()); err != nil {
-		n.logger.Error("evicting from the full disk failed", "error", err)
-	} else if count > 0 {
-		n.logger.Warn("evicted archived history early because the disk is full; lower hot_window_bytes or free space", "segment_count", count)
-	}
-}
 
 // runSession returns the reason for the session's end, after it has released all its resources.
 func (n *node) runSession(ctx context.Context) error {

@@ -166,7 +166,6 @@ func (s *Store) loadDirectory(options Options) (*Recovered, error) {
 		return nil, err
 	}
 	base := s.snapshots.current
-	s.log.trimRemovedPartitions(base)
 	if err := s.applyManifest(base); err != nil {
 		return nil, err
 	}

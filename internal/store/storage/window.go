@@ -58,8 +58,6 @@ type window struct {
 	Evicted partition `json:"evicted"`
 	// FirstUntrimmed is the number of the first partition with log segments. Any earlier one has only its keys and slots.
 	FirstUntrimmed uint32 `json:"first_untrimmed,omitempty"`
-	// FirstRequired is the number of the first partition whose log segments FreeDiskSpace must keep, as of the manifest.
-	FirstRequired uint32 `json:"first_required,omitempty"`
 	// RemovedBytes is at most the store's byte count at the start of the first log segment whose file exists.
 	RemovedBytes uint64 `json:"removed_bytes,omitempty"`
 }
@@ -323,7 +321,6 @@ func (s *Store) advanceWindow(captured *manifest) {
 	for w.countTrimmed() > 0 && w.LowWatermark.contains(*w.Partitions[0].End) {
 		w.Evicted, w.Partitions = w.Partitions[0], w.Partitions[1:]
 	}
-	w.FirstRequired = s.findFirstRequired(captured)
 	captured.Window = *w
 }
 
