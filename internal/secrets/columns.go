@@ -1,19 +1,84 @@
 package secrets
 
+import (
+	"bytes"
+	"slices"
+)
+
 // minColumnWidth is the length that some line of a column reaches.
 const minColumnWidth = 8
 
-// visitColumns visits the offset and the joined symbols of consecutive lines that end in symbols after prefixes of one length, until visit
-// returns false. That covers data that was wrapped twice, and short lines in a log. It skips the long lines of one width, which visitRuns joins.
+// column is the symbols that begin at one offset in consecutive lines.
+type column struct {
+	symbols                                              []byte
+	offset, prefixLength, lastWidth, maxWidth, lineCount int
+	// isIrregular is set if a line other than the last is shorter than another. isIndented is set if no line has other text before its symbols.
+	isIrregular, isIndented, hasSuffix bool
+}
+
+// isWrappedData excludes the long lines that visitRuns joins, and most lists of independent values.
+func (c *column) isWrappedData() bool {
+	isLong := c.maxWidth >= minRunLength
+	return (c.lineCount > 2 || c.lineCount == 2 && isLong) && c.maxWidth >= minColumnWidth && len(c.symbols) >= minRunLength &&
+		(c.isIrregular || c.hasSuffix || !isLong) && countDistinctBytes(c.symbols) >= minDistinctBytes
+}
+
+// isContinuedBy permits lines of different widths, which wrapping twice gives, only without text before them.
+func (c *column) isContinuedBy(line []byte, data byteRange) bool {
+	return data.getWidth() > 0 && data.start == c.prefixLength && c.hasSuffix == (data.end < findEndOfData(line)) &&
+		(c.isIndented || c.lastWidth == c.maxWidth && data.getWidth() <= c.maxWidth)
+}
+
+func (c *column) addLine(line []byte, lineOffset int, data byteRange) {
+	if c.lineCount == 0 {
+		*c = column{symbols: c.symbols[:0], offset: lineOffset + data.start, prefixLength: data.start, isIndented: len(bytes.TrimSpace(line[:data.start])) == 0}
+	} else if c.lastWidth < c.maxWidth || data.getWidth() > c.maxWidth {
+		c.isIrregular = true
+	}
+	c.symbols, c.hasSuffix = append(c.symbols, line[data.start:data.end]...), data.end < findEndOfData(line)
+	c.lastWidth, c.maxWidth, c.lineCount = data.getWidth(), max(c.maxWidth, data.getWidth()), c.lineCount+1
+}
+
+func findEndOfData(line []byte) int {
+	return paddingAlphabet.findStart(line, closingAlphabet.findStart(line, len(line)))
+}
+
+func isBase64Symbol(line []byte, offset int) bool {
+	return offset >= 0 && offset < len(line) && (base64Alphabet[line[offset]] || base64URLAlphabet[line[offset]])
+}
+
+// findData returns the symbols that continue the column, or else the longest ones of at least minRunLength/2, or else those that end the line.
+func (c *column) findData(a *alphabet, line []byte) byteRange {
+	var longest, continuation byteRange
+	endOfData := findEndOfData(line)
+	for start := 0; start < len(line); start++ {
+		run := byteRange{start, a.findEnd(line, start)}
+		// Symbols that border on another symbol of base64 are a fragment, whose cut words can look like a password.
+		if start = run.end; run.getWidth() == 0 || isBase64Symbol(line, run.start-1) || isBase64Symbol(line, run.end) {
+			continue
+		}
+		if c.lineCount > 0 && c.isContinuedBy(line, run) {
+			continuation = run
+		}
+		if isLong := run.getWidth() >= minRunLength/2; isLong && run.getWidth() >= longest.getWidth() || longest.getWidth() == 0 && run.end == endOfData {
+			longest = run
+		}
+	}
+	if continuation.getWidth() > 0 && longest.getWidth() <= c.maxWidth {
+		return continuation
+	}
+	return longest
+}
+
+// visitColumns visits the offset and the symbols of each column of wrapped data, until visit returns false.
+// That covers data that was wrapped twice, and lines in a log.
 func (t *indexedText) visitColumns(a *alphabet, visit func(offset int, run []byte) bool) {
-	var run []byte
-	var offset, prefixLength, firstWidth, lastWidth, maxWidth, lineCount int
-	var isIrregular bool
+	var current column
 	flushColumn := func() bool {
-		isSkipped := lineCount < 2 || len(run) < minRunLength || maxWidth < minColumnWidth || !isIrregular && firstWidth >= minRunLength
-		joined := run
-		run, maxWidth, lineCount, isIrregular = run[:0], 0, 0, false
-		return isSkipped || visit(offset, joined)
+		isDigestList := a == hexAlphabet && !current.isIrregular && slices.Contains(digestLengths, current.maxWidth/2)
+		isSkipped := isDigestList || !current.isWrappedData()
+		current.lineCount = 0
+		return isSkipped || visit(current.offset, current.symbols)
 	}
 	for _, textRange := range t.textRanges {
 		text := t.bytes[:textRange.end]
@@ -23,19 +88,12 @@ func (t *indexedText) visitColumns(a *alphabet, visit func(offset int, run []byt
 				lineEnd++
 			}
 			line := text[lineStart:lineEnd]
-			end := paddingAlphabet.findStart(line, closingAlphabet.findStart(line, len(line)))
-			start := a.findStart(line, end)
-			// Symbols that follow another symbol of base64 are a fragment, whose cut words can look like a password.
-			isData := start < end && (start == 0 || !base64Alphabet[line[start-1]] && !base64URLAlphabet[line[start-1]])
-			if (!isData || start != prefixLength) && !flushColumn() {
+			data := current.findData(a, line)
+			if !current.isContinuedBy(line, data) && !flushColumn() {
 				return
 			}
-			if isData {
-				if lineCount == 0 {
-					offset, prefixLength, firstWidth, lastWidth = lineStart+start, start, end-start, end-start
-				}
-				isIrregular = isIrregular || lastWidth != firstWidth || end-start > firstWidth
-				run, lastWidth, maxWidth, lineCount = append(run, line[start:end]...), end-start, max(maxWidth, end-start), lineCount+1
+			if data.getWidth() > 0 {
+				current.addLine(line, lineStart, data)
 			}
 			lineStart = lineBreakAlphabet.findEnd(text, lineEnd)
 		}

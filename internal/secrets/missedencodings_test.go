@@ -98,6 +98,13 @@ func TestSecretIsFoundInCommonFormsOfTheListedEncodings(t *testing.T) {
 		"short hex lines in a log": func(text string) string {
 			return "10:00:01 job: " + wrapLines(hex.EncodeToString([]byte(text)), 24, "\n10:00:02 job: ")
 		},
+		"gzip in base64 in a container's log": func(text string) string {
+			const prefix, suffix = `{"log":"`, `\n","stream":"stdout","time":"2027-01-10T05:00:00Z"}` + "\n"
+			return prefix + wrapLines(encodeBase64(compressFully(text)), 76, suffix+prefix) + suffix
+		},
+		"base64 in logfmt": func(text string) string {
+			return `time=05:00:00 msg="` + wrapLines(encodeBase64(text), 24, `" stream=stdout`+"\n"+`time=05:00:01 msg="`) + `" stream=stdout`
+		},
 		"octal escapes": func(text string) (escaped string) {
 			for _, character := range []byte(text) {
 				escaped += fmt.Sprintf(`\%03o`, character)
@@ -142,6 +149,11 @@ func TestSeriesOfThreesIsNoNestedEncoding(t *testing.T) {
 	for _, values := range []string{strings.Repeat("3, ", 1440), strings.Repeat("33,", 1440), strings.Repeat("51, ", 1440), strings.Repeat("3, ", 900) + strings.Repeat("5, 4, ", 9) + strings.Repeat("3, ", 900)} {
 		require.NoError(t, ScanContent([]byte(`{"replicas": [`+values+`3]}`)))
 	}
+}
+
+func TestListOfIndependentValuesIsNoWrappedData(t *testing.T) {
+	require.NoError(t, ScanContent([]byte(strings.Repeat("file0001 1f8b0800\n", 200))))
+	require.NoError(t, ScanContent(fmt.Appendf(nil, "name %x\nname %x\nname %x\n", "DB_PASSWORD=", "Region2", "LOG_LEVEL=")))
 }
 
 func TestZipOfManySmallFilesIsWithinTheWorkLimit(t *testing.T) {

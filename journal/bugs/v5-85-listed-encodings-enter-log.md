@@ -27,3 +27,7 @@ A line with a character of Latin-1 and the escape of a control character is now 
 The eight new forms in the test fail without that. Of 16,283 files, the same 117 are refused before and after, and the scan took 43.5 s instead of 42.1 s.
 
 The work limit is now 512 times an item's size, which admits the gzipped table again. A factor of 1,024 was tried first, and admitted a text of nothing but keywords that `TestWorkIsLinearInTheSizeOfAnItem` requires to be refused. The costliest item takes twice as long as before.
+
+**What a fourth tester found in that fix.** Data with further fields after it, as in a container's JSON log, was still missed. And a list of independent values in hex was joined into a password, or into 200 headers of gzip.
+A column can now be anywhere in its lines. After other text, its lines must have one width, and short ones must be at least three (`TestListOfIndependentValuesIsNoWrappedData`).
+The corpus has no new refusal, and took 43 s instead of 32 s with the scan of before these remainders (one run on a shared machine).
