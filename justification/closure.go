@@ -245,7 +245,7 @@ func (c closureCompiler) compileCall(node ast.Expr) closure {
 
 // loadBindings returns the functions of all policies, which share them so that fewer cache lines are loaded.
 var loadBindings = sync.OnceValue(func() map[string][]*functions.Overload {
-	environment, _ := loadMatchEnvironment() // An expression has been compiled, which also validates the bindings.
+	environment, _ := loadPredicateEnvironment() // An expression has been compiled, which also validates the bindings.
 	bindings := map[string][]*functions.Overload{}
 	for name, function := range environment.Functions() {
 		bindings[name], _ = function.Bindings()

@@ -44,7 +44,7 @@ var loadPredicateEnvironment = sync.OnceValues(func() (*cel.Env, error) {
 	if err != nil {
 		return nil, err
 	}
-	return environment.Extend(cel.Variable("value", cel.DynType))
+	return environment.Extend(cel.Variable("value", cel.DynType), mayContainFunction)
 })
 
 // expression is a compiled CEL expression. Counting cost doubles the time of an evaluation, so it is counted

@@ -17,6 +17,8 @@ const (
 	coversName            = "covers"
 	totalPrefixLengthName = "totalPrefixLength"
 	maxPrefixLength       = 128
+	// maxContainedNameBytes bounds the time of one call of mayContain.
+	maxContainedNameBytes = 4096
 )
 
 // These declare the functions that docs/guide/policies.md adds to CEL.
@@ -25,9 +27,20 @@ var (
 		cel.MemberOverload("list_covers_string", []*cel.Type{cel.ListType(cel.StringType), cel.StringType}, cel.BoolType, cel.BinaryBinding(evaluateCovers)))
 	normalizeNameFunction = cel.Function("normalizeName",
 		cel.Overload("normalize_name_string", []*cel.Type{cel.StringType}, cel.StringType, cel.UnaryBinding(normalizeName)))
+	mayContainFunction = cel.Function("mayContain",
+		cel.Overload("may_contain_string_string", []*cel.Type{cel.StringType, cel.StringType}, cel.BoolType, cel.BinaryBinding(evaluateMayContain)))
 	totalPrefixLengthFunction = cel.Function(totalPrefixLengthName,
 		cel.Overload("total_prefix_length_list", []*cel.Type{cel.ListType(ext.CIDRType)}, cel.IntType, cel.UnaryBinding(computeTotalPrefixLength)))
 )
+
+func evaluateMayContain(outer, inner ref.Val) ref.Val {
+	outerName, isOuterString := outer.(types.String)
+	innerName, isInnerString := inner.(types.String)
+	if !isOuterString || !isInnerString || max(len(outerName), len(innerName)) > maxContainedNameBytes {
+		return types.NewErr("the arguments of mayContain must be strings of at most %d bytes", maxContainedNameBytes)
+	}
+	return types.Bool(mayContain(string(outerName), string(innerName)))
+}
 
 func normalizeName(name ref.Val) ref.Val {
 	return types.String(NormalizeName(string(name.(types.String))))

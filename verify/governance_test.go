@@ -191,7 +191,7 @@ func TestVerifyEntryLearnsConfigurationsFromTheLog(t *testing.T) {
 const ballotDigestBytes = 3 + 43*32
 
 // revisionBytes is what revisions 4 and 5 of each policy add to a receipt that holds it: their growth, and 24 bytes for one more citation row.
-var revisionBytes = map[string]int{"access": 1212 + 1171 + 24, "firewall": 2068 + 421 + 24, "deletion": 537 + 1406 + 24}
+var revisionBytes = map[string]int{"access": 1212 + 1171 + 24, "firewall": 2068 + 421 + 24, "deletion": 537 + 119 + 24}
 
 // measureReceipt returns the size after three years at the peak rate, which need an inclusion proof of 38 hashes.
 // It leaves out revisionBytes.

@@ -68,7 +68,7 @@ func TestOtherSpellingOfAURLHidesNoBackupInsideTheDeletedResource(t *testing.T) 
 		proposeDeletion(plain, plain+" copy/").assertUnmet(t, supported)
 	}
 	for _, name := range []string{
-		"arn:aws:logs:eu-west-1:1:log-group:/app/orders", "arn:aws:s3:::orders", "//bigquery.googleapis.com/projects/a/datasets/b", "hdfs:///backups", "host:/srv/backups",
+		"arn:aws:logs:eu-west-1:1:log-group:/app/orders", "arn:aws:s3:::events", "//bigquery.googleapis.com/projects/a/datasets/b", "hdfs:///backups", "host:/srv/backups",
 		"dbfs:/mnt/a", "https://host/a%20b", "s3://data/a%20b@c", "file:/vault/a",
 	} {
 		proposeDeletion(name, "s3://vault/orders").assertUnmet(t, supported)
@@ -88,6 +88,42 @@ func TestOtherSpellingOfAURLHidesNoBackupInsideTheDeletedResource(t *testing.T) 
 	proposeDeletion("https://host/"+strings.Repeat("a", 900), "https://host/"+strings.Repeat("b", 1000)).assertUnmet(t, supported)
 	proposeDeletion("file-server/orders", "file-vault/orders").assertUnmet(t, supported)
 	proposeDeletion("bucket/"+strings.Repeat("a", 900), "https://host/"+strings.Repeat("b", 1000)).assertUnmet(t, supported)
+}
+
+func TestOtherNotationOfAStoreHidesNoBackupInsideTheDeletedResource(t *testing.T) {
+	for _, names := range [][]string{
+		{
+			"s3://orders", "s3:/orders", "s3:///orders", "s3a://orders", "s3n://key:secret@orders", "arn:aws:s3:::orders", "arn:aws-us-gov:s3:::orders", "arn:aws-cn:s3:::orders", "bucket/orders",
+			"https://orders.s3.amazonaws.com", "https://orders.s3.eu-west-1.amazonaws.com", "orders",
+		},
+		{"s3://orders", "https://s3.eu-west-1.amazonaws.com/orders"},
+		{"bucket/orders", "minio://orders"},
+		{"gs://orders", "bucket/orders", "https://storage.googleapis.com/orders", "projects/_/buckets/orders", "//storage.googleapis.com/projects/_/buckets/orders"},
+		{"az://data/orders", "abfss://data@shop.dfs.core.windows.net/orders", "wasbs://data@shop.blob.core.windows.net/orders", "https://shop.blob.core.windows.net/data/orders"},
+		{"https://files/orders", "//files/orders", "sftp://ann@files:22/orders", "files/orders"},
+		{"files:/orders", "sftp://files/orders"},
+		{"postgres://db:5432/orders", "postgresql://app@db/orders"},
+	} {
+		for _, resource := range names {
+			for _, location := range names {
+				proposeDeletion(resource, location+"/copy").assertUnmet(t, "backup_verified")
+				proposeDeletion(resource, strings.Replace(location, "orders", "vault", 1)+"/orders").assertUnmet(t, supported)
+			}
+		}
+	}
+}
+
+func TestBackupInAnotherStoreSupportsADeletion(t *testing.T) {
+	for _, pair := range [][2]string{
+		{"postgres://db:5432/orders", "abfss://vault@account.dfs.core.windows.net/orders"}, {"postgres://db:5432/orders", "az://vault/orders"},
+		{"mysql://db:3306/users", "sftp://backup.example.com/users"}, {"postgres://app@db/events", "b2://vault/events"},
+		{"postgres://db/orders", "s3://db/orders"}, {"postgres://db:5432/orders", "postgres://db:5433/orders"}, {"cassandra://db/orders", "s3://orders/copy"},
+		{"s3://orders", "gs://orders"}, {"dataset/orders", "https://vault/dataset/orders"}, {"/data", "vault:/data"}, {"/data", "sftp://vault/data"}, {"hdfs://node:8020/orders", "hdfs://vault/orders"},
+		{"abfss://data@shop.dfs.core.windows.net/orders", "abfss://vault@shop.dfs.core.windows.net/orders"},
+	} {
+		proposeDeletion(pair[0], pair[1]).assertUnmet(t, supported)
+		proposeDeletion(pair[1], pair[0]).assertUnmet(t, supported)
+	}
 }
 
 func TestRoleWithAnUnlistedReadEscalatesIfTheChangeStatesIt(t *testing.T) {
