@@ -44,15 +44,20 @@ func (d *domain) hasVariants(hasStandingApproval bool) bool {
 	return !d.isResourceAttested || !d.isContentAttested || hasStandingApproval
 }
 
-func (v variantLimit) getKey(d *domain, source *pb.Proposal, hasStandingApproval bool) signing.Digest {
+func (v variantLimit) getKey(d *domain, source *pb.Proposal, hasStandingApproval, includesResource bool) signing.Digest {
 	var resource, content string
-	if d.isResourceAttested {
+	if includesResource {
 		resource = source.GetChange().GetResource()
 	}
 	if d.isContentAttested && !hasStandingApproval {
 		content = source.GetChange().GetContent()
 	}
 	return signing.Hash("variants", []byte(v.counterName), []byte(d.Name), []byte(resource), []byte(content))
+}
+
+// getVariantLimitKey returns the key of limit in the cooldown. A standing approval with a prefix attests any number of names of one resource.
+func (l *Ledger) getVariantLimitKey(limit variantLimit, d *domain, source *pb.Proposal, hasStandingApproval bool) signing.Digest {
+	return limit.getKey(d, source, hasStandingApproval, d.isResourceAttested && (!hasStandingApproval || !l.getRules().SharesAttemptsOfVariants))
 }
 
 // countVariantDraw follows the failed draw of p. A client does not cause the end of a draw by governance.
@@ -62,7 +67,7 @@ func (l *Ledger) countVariantDraw(p *proposal, hasStandingApproval bool) {
 	}
 	l.countFailedVariant(p, hasStandingApproval)
 	for _, limit := range listVariantLimits(p.signed.GetProposal()) {
-		key := limit.getKey(p.domain, p.signed.GetProposal(), hasStandingApproval)
+		key := l.getVariantLimitKey(limit, p.domain, p.signed.GetProposal(), hasStandingApproval)
 		l.cooldown.exact.addDigest(key, l.getMonotonicTimeMs())
 		if int(l.cooldown.getCount(key)) > limit.maxDraws {
 			return // This draw could not have committed. In the gateway's count, it would let one caller's burst throttle the others.
@@ -73,7 +78,7 @@ func (l *Ledger) countVariantDraw(p *proposal, hasStandingApproval bool) {
 func (l *Ledger) findReachedVariantLimit(d *domain, source *pb.Proposal, hasStandingApproval bool) (_ variantLimit, isReached bool) {
 	if l.hasVariants(d, hasStandingApproval) {
 		for _, limit := range listVariantLimits(source) {
-			if int(l.cooldown.getCount(limit.getKey(d, source, hasStandingApproval))) >= limit.maxDraws {
+			if int(l.cooldown.getCount(l.getVariantLimitKey(limit, d, source, hasStandingApproval))) >= limit.maxDraws {
 				return limit, true
 			}
 		}

@@ -31,12 +31,10 @@ func (d *domain) listVariantAttempts(source *pb.Proposal, hasStandingApproval bo
 	if !d.hasVariants(hasStandingApproval) {
 		return nil
 	}
-	resource := source.GetChange().GetResource()
-	if !d.isResourceAttested {
-		resource = justification.NormalizeName(bundle.ListSpellings(strings.Trim(resource, " ")).Alias)
-	}
+	// An attestor may sign each spelling of a resource, as a standing approval with a prefix does.
+	resource := justification.NormalizeName(bundle.ListSpellings(strings.Trim(source.GetChange().GetResource(), " ")).Alias)
 	for _, limit := range listVariantLimits(source) {
-		key := limit.getKey(d, source, hasStandingApproval)
+		key := limit.getKey(d, source, hasStandingApproval, false)
 		key = signing.Hash("variant-attempts", key[:], []byte(resource))
 		attempts = append(attempts, variantAttempts{key, int(d.log.Parameters.GetMaxAttemptsPerChange()) * (limit.maxDraws / maxVariantDraws)})
 	}
