@@ -39,6 +39,17 @@ func ScreenCase(c *justification.Case) (judgment Judgment, isDecided bool) {
 	}, true
 }
 
+// CheckObjections returns the vote on a case that no judge may see, because its change has reached the attempt limit.
+// It is a rejection that cites the attested items that contradict an obligation, or an abstention if there is none.
+func CheckObjections(c *justification.Case) *pb.Vote {
+	if !hasTooManyRecords(c) {
+		if citations := justification.CompleteRejection(c, nil); len(citations) > 0 {
+			return &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: citations}
+		}
+	}
+	return NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_ATTEMPT_LIMIT)
+}
+
 func hasTooManyRecords(c *justification.Case) bool {
 	return c.Policy.CheckRecordCounts(c.Bundle) != nil
 }

@@ -213,6 +213,20 @@ func TestRejectionCitesEveryObligationThatAttestedRecordsContradict(t *testing.T
 			}
 		}
 		c := &justification.Case{Change: require.Value(justification.ParseChange(&pb.Change{Action: "a", Content: "{}"})), Policy: policy, Bundle: require.Value(bundle.New(items))}
+		// An objection check cites the same items of the obligations, but neither the note nor a missing item.
+		objections := judge.CheckObjections(c)
+		var cited, expectedCited []string
+		for _, citation := range objections.GetCitations() {
+			cited = append(cited, fmt.Sprintf("%d:%d", citation.GetObligation(), citation.GetItem()))
+		}
+		for _, citation := range strings.Fields(test.expected) {
+			if !strings.HasSuffix(citation, ":0") && !strings.HasSuffix(citation, ":1") {
+				expectedCited = append(expectedCited, citation)
+			}
+		}
+		if fmt.Sprint(cited) != fmt.Sprint(expectedCited) || (objections.GetVerdict() == pb.Verdict_VERDICT_ABSTAIN) != (cited == nil) {
+			t.Errorf("%s: CheckObjections returns {%v}, expected the citations %v", name, objections, expectedCited)
+		}
 		vote := judge.CheckJudgment(c, judge.Judgment{Vote: test.answer}).Vote
 		var actual strings.Builder
 		for _, citation := range vote.GetCitations() {

@@ -42,6 +42,7 @@ func (l *Ledger) evaluateProposal(p *proposal) {
 		l.evaluateObservation(p)
 	case !l.isCalibrated(p.domain) && !l.isObserved(p.domain):
 		l.decideProposal(p, policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED})
+	case p.hasObjectionCheck() && !l.isObjectionCheckComplete(p) && !l.isPastJudgeTimeout(p):
 	case !p.needsVotes():
 		l.decideProposal(p, policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: p.bypassReason})
 	case p.isAborted():

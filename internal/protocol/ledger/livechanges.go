@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"slices"
 	"strings"
 
@@ -25,6 +26,7 @@ func (l *Ledger) limitAttempt(p *proposal, attempt *pb.Attempt) {
 		p.isBeyondAttemptLimit = true
 	} else {
 		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT
+		p.isBeyondAttemptLimit = l.getRules().RefusesBeyondAttemptLimit && p.hasCheckableItems(attempt.GetEvidenceSummary())
 	}
 }
 
@@ -52,15 +54,15 @@ type withdrawalSearch struct {
 func (l *Ledger) mayWithdraw(p *proposal, summary []byte) bool {
 	resource := p.signed.GetProposal().GetChange().GetResource()
 	alias := bundle.ListSpellings(resource).Alias
-	search := withdrawalSearch{ledger: l, timesMs: l.listPossibleObjections(p, summary), segment: alias[strings.LastIndexAny(alias, "/:")+1:], remainingBytes: maxSearchBytes}
+	search := withdrawalSearch{ledger: l, timesMs: l.listPossibleObjections(p, listItemSummaries(summary, maxKeyValue)), segment: alias[strings.LastIndexAny(alias, "/:")+1:], remainingBytes: maxSearchBytes}
 	return len(search.timesMs) > 0 && (search.searchProposals() || search.searchFootprints())
 }
 
-// listPossibleObjections returns the keys and times that a refusal of p would record if it cited every item of summary.
-func (l *Ledger) listPossibleObjections(p *proposal, summary []byte) map[conflictKey]int64 {
+// listPossibleObjections returns the keys and times that a refusal of p would record if it cited all items.
+func (l *Ledger) listPossibleObjections(p *proposal, items iter.Seq[itemSummary]) map[conflictKey]int64 {
 	timesMs := map[conflictKey]int64{}
 	resourceKeys, _ := listResourceKeys(p.signed.GetProposal().GetChange().GetResource(), l.getRules())
-	for item := range listItemSummaries(summary, maxKeyValue) {
+	for item := range items {
 		if !item.isBound {
 			continue
 		}

@@ -7,9 +7,12 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 const attemptLimitReason = pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT
+
+const noObjectionReason = pb.AbstentionReason_ABSTENTION_REASON_ATTEMPT_LIMIT
 
 // useUpAttempts has the change of resource refused on its proposer's own text.
 func (h *harness) useUpAttempts(resource string) {
@@ -66,7 +69,9 @@ func TestProposalBeyondTheLimitTakesNoVotesWithoutNewerEvidence(t *testing.T) {
 	approval := h.attestItem("orders")
 	h.commitWithEvidence("orders", approval)
 	h.useUpAttempts("orders")
-	requireEqual(t, "NeedsVotes", h.requirePending(h.admitWithEvidence("orders", approval, h.attestItem("other", "vault"))).NeedsVotes(), false)
+	id := h.admitWithEvidence("orders", approval, h.attestItem("other", "vault"))
+	requireEqual(t, "NeedsVotes", h.requirePending(id).NeedsVotes(), false)
+	h.queueVote(h.online, id, newAbstention(noObjectionReason))
 	h.requireDecision(h.executeBlock(0), escalated, attemptLimitReason)
 	for length := range 4 {
 		for _, value := range []byte{0x0a, 0x02, 0xff} {
@@ -173,8 +178,48 @@ func TestUnjudgedHoldOutdatesOnlyOlderEvidenceOfItsResource(t *testing.T) {
 	}))
 	older, unrelated := h.attestItem(otherSpelling), h.attestItem(other)
 	h.useUpAttempts(held)
-	h.requireVotes(held, false)
+	h.decideWithEvidence(escalated, newItemRejection(1), held, h.attestItem(held))
 	h.requireClaim(evidenceTooOld, proposerName, h.commitWithEvidence(otherSpelling, older))
 	h.requireClaim(accepted, proposerName, h.commitWithEvidence(other, unrelated))
 	h.requireClaim(accepted, proposerName, h.commitWithEvidence(otherSpelling, h.attestItem(otherSpelling)))
+}
+
+func TestOnlyContraryItemsBeyondTheLimitOutdateOlderEvidence(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The f faulty validators reject the first item, and f+extraVoteCount others send vote.
+		extraVoteCount int
+		vote           *pb.Vote
+		expected       pb.ClaimDenial
+	}{
+		"no contrary item":             {1, newAbstention(noObjectionReason), accepted},
+		"contrary first item":          {1, newItemRejection(1), evidenceTooOld},
+		"contrary unattested item":     {1, newItemRejection(2), accepted},
+		"incomplete check":             {0, newAbstention(noObjectionReason), evidenceTooOld},
+		"validators lack the evidence": {1, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING), evidenceTooOld},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t, genesistest.New(16, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
+				source.GetConfiguration().GetPolicies()[1].Obligations[0] = &pb.Obligation{Name: "no_hold", ItemKind: "approval", Attestors: []string{"approval-service"}, Predicate: "value.ok"}
+			}))
+			const limited, otherSpelling = "arn:aws:rds:eu-west-1:1:db:orders", "arn:aws:rds:eu-west-1:1:db/orders"
+			older := h.attestItem(otherSpelling)
+			h.useUpAttempts(limited)
+			id := h.admitWithEvidence(limited, h.attestItem(limited), &pb.Item{})
+			requireEqual(t, "number of entries before the check", len(h.executeBlock(0).Entries), 0)
+			attempt := h.requirePending(id)
+			changeID := attempt.GetDraw().ChangeID
+			requireEqual(t, "NeedsObjectionCheckOf", attempt.NeedsObjectionCheckOf(0), true)
+			requireEqual(t, "NeedsJudgmentOf", attempt.NeedsJudgmentOf(0), false)
+			faulty := validatorset.NewRange(h.Log.ByzantineCount)
+			requireEqual(t, "f is positive", faulty.IsEmpty(), false)
+			h.queueVote(faulty, id, newItemRejection(1))
+			h.queueVote(validatorset.NewRange(2*faulty.Count()+test.extraVoteCount).Subtract(faulty), id, test.vote)
+			h.runFor(h.Log.Parameters.GetJudgeTimeoutMs() + 1000)
+			decision := h.entries[len(h.entries)-1].Entry.GetDecision()
+			requireEqual(t, "reason", decision.GetEscalationReason(), attemptLimitReason)
+			requireEqual(t, "the entry has votes", decision.GetVotes() != nil, false)
+			requireEqual(t, "count in the cooldown", h.ledger.cooldown.getCount(changeID), h.Log.Parameters.GetMaxAttemptsPerChange())
+			h.requireClaim(test.expected, proposerName, h.commitWithEvidence(otherSpelling, older))
+		})
+	}
 }

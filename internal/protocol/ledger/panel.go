@@ -56,7 +56,7 @@ func (a *Attempt) GetPanel() *policy.Panel { return a.proposal.panel }
 
 // IsAskedOf reports whether the validator must obtain the bundle. The votes of the others count all the same.
 func (a *Attempt) IsAskedOf(validator int) bool {
-	return a.proposal.asksValidator(validator)
+	return a.proposal.asksValidator(validator) || a.proposal.hasObjectionCheck()
 }
 
 // FindPinnedPanel returns the panel number that a new attempt with this idempotency key inherits, if there is one.

@@ -39,9 +39,9 @@ func (a *Attempt) IsAvailable() bool { return a.isAvailable }
 // NeedsVotes reports false if the proposal was uncalibrated, suspended or over the attempt limit at its admission.
 func (a *Attempt) NeedsVotes() bool { return a.proposal.needsVotes() }
 
-// NeedsVoteOf is NeedsVotes, and also reports false if the validator has been quarantined since the admission.
+// NeedsVoteOf is NeedsVotes, but true for an objection check. It also reports false if the validator has been quarantined since the admission.
 func (a *Attempt) NeedsVoteOf(validator int) bool {
-	return a.NeedsVotes() && !a.proposal.votes.excluded.Contains(validator)
+	return a.proposal.recordsVotes() && !a.proposal.votes.excluded.Contains(validator)
 }
 
 // GetVerdict returns the validator's ordered verdict on the attempt's proposal, or VERDICT_UNSPECIFIED.
@@ -113,7 +113,7 @@ type proposal struct {
 	failureNotices validatorset.Set
 	// graceEndMs is the vote clock's time until which absent validators count toward the backlog, after that clock has stopped; or 0.
 	graceEndMs int64
-	// isBeyondAttemptLimit is set if the votes can only refuse the proposal.
+	// isBeyondAttemptLimit is set if the votes can only refuse the proposal. With a bypassReason, they are those of an objection check.
 	isBeyondAttemptLimit bool
 	// extraWaitMs counts toward a canary's wait for votes, in addition to the time of the vote clock.
 	extraWaitMs int64
@@ -172,10 +172,12 @@ func (l *Ledger) addProposal(p *proposal) {
 	l.proposals[p.keyID], p.attempts = p, p.attemptsArray[:0]
 	p.configuration.proposalCount++
 	p.isCanary = p.configuration.FindClient(p.signed.GetProposal().GetClient()).HasRole(pb.Role_ROLE_CANARY)
-	if p.needsVotes() {
+	if p.recordsVotes() {
 		p.votes.excluded, p.votes.citationTable = l.findExcluded(p), newCitationTable(len(l.validators))
 		p.votes.obligationCount = uint32(len(p.domain.Policy.Source.GetObligations()))
 		p.votes.byzantineCount = l.log.ByzantineCount
+	}
+	if p.needsVotes() {
 		l.drawsByChange[p.changeID]++
 		l.countPendingVariant(p, 1)
 	}
@@ -205,7 +207,7 @@ func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 		}
 		l.countPendingVariant(p, -1)
 	}
-	if isPenalized {
+	if isPenalized && !p.hasObjectionCheck() {
 		l.cooldown.exact.addDigest(p.changeID, l.getMonotonicTimeMs())
 		l.countVariantDraw(p, hasStandingApproval)
 	}

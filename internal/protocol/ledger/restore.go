@@ -216,14 +216,14 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	if p.panel != nil && p.stageIndex >= len(p.panel.Stages) {
 		return nil, fmt.Errorf("stage_index is %d, but panel %d has %d stages", p.stageIndex, p.panel.Number, len(p.panel.Stages))
 	}
-	if p.needsVotes() && (p.domain == nil || p.domain.Rule == nil && !p.domain.IsObserved) {
+	p.isBeyondAttemptLimit = message.GetBeyondAttemptLimit()
+	if p.recordsVotes() && (p.domain == nil || p.domain.Rule == nil && !p.domain.IsObserved) {
 		return nil, fmt.Errorf("policy %.32x has no profile, but the proposal takes votes", message.GetPolicyDigest())
 	}
 	l.addProposal(p)
 	p.votes.restoreMessage(message.GetVotes(), bitmaps)
 	p.votes.excluded, p.failureNotices = bitmaps.decodeSet(message.GetExcluded()), bitmaps.decodeSet(message.GetFailureNotices())
 	p.retryNotices, p.graceEndMs = bitmaps.decodeSet(message.GetRetryNotices()), message.GetGraceEndMs()
-	p.isBeyondAttemptLimit = message.GetBeyondAttemptLimit()
 	for _, source := range message.GetRefutations() {
 		if int(source.GetRejecter()) >= len(l.validators) {
 			return nil, fmt.Errorf("refutation names validator %d, but there are %d validators", source.GetRejecter(), len(l.validators))
@@ -272,7 +272,7 @@ func (l *Ledger) restoreAttempts(attempts []*Attempt) {
 		for ingress := range attempt.ingresses.All() {
 			l.attemptsByIngress[ingress]++
 		}
-		if p := attempt.proposal; p.available == attempt && p.needsVotes() {
+		if p := attempt.proposal; p.available == attempt && p.recordsVotes() {
 			voting = append(voting, p)
 		}
 	}

@@ -116,7 +116,7 @@ func (s *stagedStatements) stageColumn(column *statementColumn) {
 		staged.storedBy.AddAll(&column.storedBy)
 		staged.checkedBy.AddAll(&column.checkedBy)
 	}
-	if column.voteCount > 0 && p.needsVotes() {
+	if column.voteCount > 0 && p.recordsVotes() {
 		if p.stagedNumber == 0 {
 			s.votes = append(s.votes, stagedVotes{proposal: p})
 			p.stagedNumber = uint32(len(s.votes))
@@ -241,7 +241,7 @@ func (l *Ledger) markAvailable(attempt *Attempt) {
 	for ingress := range attempt.ingresses.All() {
 		l.validators[ingress].subtractUsage(availabilityCredit)
 	}
-	if p.needsVotes() {
+	if p.recordsVotes() {
 		p.availableAtMs = p.domain.voteMs
 		p.voteTimer.moveTo(&p.domain.judgeTimers, p)
 	}

@@ -1,10 +1,13 @@
 package voting
 
-import "github.com/pilgrim-cloud/declog/judge"
+import (
+	"github.com/pilgrim-cloud/declog/judge"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
 
 // screening is the part of a task that concerns judge.ScreenCase. That runs as soon as the bundle is authentic, and so overlaps the ordering.
 type screening struct {
-	isScreeningStarted, isScreened bool
+	isScreeningStarted, isScreened, isObjectionCheckStarted bool
 	// screenedJudgment is nil unless the case needs no judge.
 	screenedJudgment *judge.Judgment
 }
@@ -33,5 +36,28 @@ func (v *Voter) startScreening(t *task) {
 	}, func() {
 		t.isScreened, t.screenedJudgment = true, result
 		v.startJudging(t)
+	})
+}
+
+func (v *Voter) needsObjectionCheck(t *task) bool {
+	return t.admitted != nil && !t.isObjectionCheckStarted && t.admitted.NeedsObjectionCheckOf(v.config.Self)
+}
+
+// startObjectionCheck votes on a proposal beyond the attempt limit. The vote depends on no judge, so it needs no release.
+func (v *Voter) startObjectionCheck(t *task) {
+	if !v.needsObjectionCheck(t) || t.judged == nil || !t.isAuthentic || !v.config.IsParticipating() {
+		return
+	}
+	t.isObjectionCheckStarted = true
+	judged := t.judged
+	var vote *pb.Vote
+	v.checks.RunJob(func() {
+		if loaded, err := judged.LoadCase(); err == nil {
+			vote = judge.CheckObjections(loaded)
+		}
+	}, func() {
+		if t.isObjectionCheckStarted = vote != nil; vote != nil && !t.isRemoved {
+			v.setVote(t, vote)
+		}
 	})
 }

@@ -300,6 +300,7 @@ func (v *Voter) AnswerRequests(result *ledger.Result) {
 	for _, id := range result.Available {
 		if t := v.tasks[id]; t != nil && v.config.Speculative.FindAttempt(id) != nil {
 			v.startJudging(t)
+			v.startObjectionCheck(t)
 		}
 	}
 	for _, id := range result.Widened {
@@ -330,6 +331,7 @@ func (v *Voter) adoptAttempt(attempt *ledger.Attempt) {
 	}
 	v.settleEarlyCall(t)
 	v.startJudging(t)
+	v.startObjectionCheck(t)
 	if t.sentSequence == 0 {
 		v.markUnsent(t)
 	}
@@ -368,6 +370,7 @@ func (v *Voter) Reconcile() {
 			v.queueFallback(t, now-t.admittedAt)
 			v.completeCheck(t)
 			v.startJudging(t)
+			v.startObjectionCheck(t)
 			v.checkJudgeTimeout(t, now)
 		case t.admitted == nil && now-t.createdAt > evidenceTimeout && t.shardSyncNumber == 0 && t.header == nil:
 			// With evidence, the task ends through HandleExpiry.
