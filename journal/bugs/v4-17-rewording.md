@@ -16,3 +16,18 @@ A policy that attests no resource still gives 128 draws across resources, and mo
 - We first thought that a commit must wait for its earlier variants. That still reveals the verdicts on a whole burst, so the client could submit the endorsed one after the cooldown.
 - Three attempts for all resources of a domain would stop a client's whole pipeline after any three failures, and decide a plan three changes at a time.
 - A refusal for a missing obligation calls no judge, so it was at first not counted. But a judge's rejection without an item has the same citation.
+
+## Spellings under a standing approval
+
+A model that tested the fix found that `files/report`, `files/report/` and `files/report//` each had three attempts under a standing approval with a prefix. The 13th rewording committed.
+The key had the literal resource whenever the policy attests it, and such an approval attests every spelling.
+
+The three attempts now always use the normalized name. No normalization knows every alias, so from version 5 on the limit of 128 also spans all resources under standing approvals (`TestOtherNamesUnderAStandingApprovalGiveNoFurtherDraws`).
+The cost: after 128 failures in one domain within the cooldown, all of that caller's changes under standing approvals there escalate. The upgrade resets this count once, because its key changes.
+
+## V5-361
+
+Open. The same model measured the cost of three pending changes. With judges that take 10 s, 9 of 24 concurrent valid changes of one resource got no decision within 60 s. Without the limit, all committed in 12 s.
+The limit stays, because without it a burst leads to a wrong commit. `TestBurstOfValidVariantsIsAdmitted` is the expected failure.
+
+A design that was not built: admit further variants into a queue, and let validators judge them at once but hold each verdict until the ledger gives its proposal an attempt, as they do for a call that precedes finality. That needs a new state in the ledger, its snapshot and the voter.

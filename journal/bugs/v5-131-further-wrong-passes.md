@@ -58,7 +58,7 @@ A model that tested these fixes found that a hold beyond the limit still took no
 The ledger now records the attested items of such a proposal like objections, under keys of their own, and denies an authorization with older evidence as `EVIDENCE_TOO_OLD` (`TestUsedUpAttemptsHideNoObjectionFromALaterAuthorization`, `TestUnjudgedHoldOutdatesOnlyOlderEvidenceOfItsResource`). The script is `decisions/attempt-limit-hides-hold-from-later-authorization`.
 No live authorization is affected, because beside one the proposal takes votes.
 
-The cost is that favorable items count too. A proposer whose change is at its limit can make others collect new evidence for that resource, and operators must approve the escalation with the newest evidence.
+At first, favorable items counted too. A model that tested this showed that it blocked other clients, which is [V5-360](v5-360-favorable-evidence-blocks-others.md).
 Votes on every proposal with attested evidence were rejected: under the shipped policies that is every proposal, so a client could ask the judges without a limit, and submit the endorsed bundle after the cooldown. Checking only the obligations would miss a hold in an attested note.
 
 **The chaos checker.** The fix had loosened its rule on draws beyond the limit. A second model built three histories that the ledger excludes and the checker accepted. Two fail again (`TestDrawThatCanWithdrawNothingIsAViolation`). It still accepts two pending proposals that are both beyond the limit and justify each other's votes.

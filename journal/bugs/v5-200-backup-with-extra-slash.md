@@ -6,19 +6,18 @@
 
 **Cause.** The first form of revision 5 refused both names. Admitting `file:///` again permitted any number of slashes after a colon, and the test of the prefix compares them literally.
 
-**Fix.** The policy accepts only listed pairs of names: one is neither a URL nor an absolute path, they are in different kinds of store, or both have the same form, in which a name has one spelling. It also compares `s3://BUCKET` with the bucket's ARN, and takes `\`, `?`, `#` and `@` after the resource as separators.
+**Fix.** Predicates have the function `mayContain`, which parses both names into a kind of store, a host and path segments, and the policy refuses a location that the resource may contain. A name without a host and an unknown scheme count as the same store as any that they could be.
 
 **A wrong first fix.** It demanded one spelling of each name by itself. A model that tested it found that this refused Google's `//bigquery.googleapis.com/...`, `hdfs:///backups` and `host:/srv/backups`, and still passed `%20`, `:443` and `user@` in an `https` URL. A spelling matters only beside a name that it could equal.
 A second version compared the two schemes, and made a receipt 284 bytes larger than its limit.
 A third listed the forbidden spellings of four schemes. Two testers passed it with `S3:///`, `//data.v1/`, `dbfs:///`, `s3a:///` and the default port of HDFS.
+A fourth listed the accepted pairs of forms. A model that tested it committed six more backups inside their resources, such as `s3a://B/copy` in `arn:aws:s3:::B` and `s3://B/copy` in `bucket/B`; three of them were regressions. It also found valid pairs refused, such as a `postgres:` URL with a backup at `abfss:` or `b2:`.
+All four failed for one reason: CEL cannot extract a substring, so a pattern can classify a name but cannot compare the buckets of two notations. A test of the fourth even required `arn:aws:s3:::orders` to pass as the backup of `bucket/orders`. That pair is now required to fail.
 
-**Test.** `TestOtherSpellingOfAURLHidesNoBackupInsideTheDeletedResource`. The script is `decisions/other-spelling-hides-backup-inside-resource`.
+**Test.** `TestOtherSpellingOfAURLHidesNoBackupInsideTheDeletedResource`, `TestOtherNotationOfAStoreHidesNoBackupInsideTheDeletedResource` and `TestBackupInAnotherStoreSupportsADeletion`. The script is `decisions/other-spelling-hides-backup-inside-resource`.
 
-**Cost.** Two names in one kind of store need the same form, also if their hosts differ. The policy, and so a receipt that holds it, grows by 1,015 bytes. No comparison of text finds a link, a mount, a second host name or an unlisted second scheme of one store.
+**Cost.** Names that may be in one store are refused if their paths coincide, such as `bucket/orders` with `https://vault/orders`. The policy is 1,287 bytes smaller than with the fourth attempt. No comparison of text finds a link, a mount, an access point or a second host name.
 
-**A test that the new policy exposed.** It gave the simulator another run, and `TestIngressBypassesPanelsOfValidatorsThatNeverEndorse` failed with 142 ms against a limit of 128 ms. It compared the maxima of two samples of 20, and with another seed commits take 142 ms after the faults have ended too. It now bounds the blocks of every commit, and the 90th percentile of the time.
+**A test that the fourth attempt exposed.** It gave the simulator another run, and `TestIngressBypassesPanelsOfValidatorsThatNeverEndorse` failed with 142 ms against a limit of 128 ms. It compared the maxima of two samples of 20, and with another seed commits take 142 ms after the faults have ended too. It now bounds the blocks of every commit, and the 90th percentile of the time.
 
-**Rejected design.** Comparing the names without their slashes needs a function that the predicates' environment lacks, and adding one changes which votes are valid.
-
-**Review of that test.** A model that did not write the change found it weaker: the two slowest commits had no bound in time. The old baseline was wrong, because healthy commits take up to 128 ms or about 162 ms, and a sample of 20 can lack the slow ones, as on seed 3.
-The slowest commit is now bounded again, with the old margin of 20 ms, against a baseline of 100 commits. The bound on the blocks stays. Seeds 0 to 7 pass.
+**A wrong guess.** We avoided a new function because it changes which votes are valid. But version 5 changes that anyway, no earlier policy can name the function, and the JavaScript verifier evaluates no predicates.

@@ -191,6 +191,7 @@ func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 	for _, attempt := range p.attempts {
 		l.closeAttempt(attempt)
 	}
+	isPenalized = isPenalized && !p.hasObjectionCheck()
 	hasStandingApproval := p.mayHaveStandingApproval()
 	p.attempts, p.available = nil, nil
 	p.canaryOrder.remove()
@@ -207,7 +208,7 @@ func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 		}
 		l.countPendingVariant(p, -1)
 	}
-	if isPenalized && !p.hasObjectionCheck() {
+	if isPenalized {
 		l.cooldown.exact.addDigest(p.changeID, l.getMonotonicTimeMs())
 		l.countVariantDraw(p, hasStandingApproval)
 	}
