@@ -23,3 +23,6 @@ The smaller faults are fixed too: the text for an obligation without an item, th
 **The lists** at first marked no commit that had expired, or that a suspension, a revocation or a refusal had withdrawn, because no entry names such a commit.
 Calling the entry's function for each of 100 rows would take some 800 requests per poll. `FetchUsabilities` makes three searches for the whole list, and calls that function only for the rows that a found entry may concern. Results are kept for 5 s.
 If that fails or takes over 2 s, the list says that marks may be missing. Two of the tests above now check the lists, and fail without this. The expiry is by the local clock, as at a gate.
+
+A model that tested this suspended one of three domains. Each poll then examined all 100 rows, timed out, kept nothing, and marked half of the withdrawn commits. A suspension now selects only its domain's rows (`TestSuspensionSelectsOnlyTheCommitsOfItsDomain`).
+Each row's result is kept, and a poll begins with the oldest. If polls cannot keep up, a mark can lag by 30 s before the list says so.

@@ -21,3 +21,5 @@ A model that judged every case, and answered only a few probes usably, still got
 one such case would then disable for good a model that answers only the probe in prose, because a failed endpoint gets no cases. As for [L21](l21-agent-without-probe.md), a fix needs a probe with a case that the model is known to assess.
 
 **Rejected design.** An error in place of the agent's abstention needs no change in the validator. But one harmful case that is too long for the model would then be a failed call, and prevent every profile.
+
+The same fix would end a remainder that a tester showed: if a model has stopped answering the probe usably, one unusable case starts an outage that lasts until it does again.

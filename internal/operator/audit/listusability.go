@@ -31,10 +31,10 @@ func IsExpired(authorization *verify.Decision) bool {
 	return time.Now().After(authorization.GetExecuteBy())
 }
 
-// FetchUsabilities returns one result for each of the authorizations, even with an error. It omits labels and operators' withdrawals of single
+// FetchUsabilities returns one result for each of the authorizations, which is nil if an error has left it unknown. It omits labels and operators' withdrawals of single
 // entries, which name their entries. Three searches for the whole list spare most authorizations those of FetchReferences.
-func FetchUsabilities(ctx context.Context, cluster *client.Client, authorizations []*verify.Decision) ([]Usability, error) {
-	usabilities := make([]Usability, len(authorizations))
+func FetchUsabilities(ctx context.Context, cluster *client.Client, authorizations []*verify.Decision) ([]*Usability, error) {
+	usabilities := make([]*Usability, len(authorizations))
 	if len(authorizations) == 0 {
 		return usabilities, nil
 	}
@@ -49,12 +49,15 @@ func FetchUsabilities(ctx context.Context, cluster *client.Client, authorization
 			if slices.ContainsFunc(events, func(event *verify.Decision) bool { return mayWithdraw(event, authorization) }) {
 				withdrawal, err = fetchFirstWithdrawal(ctx, cluster, authorization)
 			}
-			if err != nil || withdrawal == nil && !IsExpired(authorization) {
-				return err
+			var execution []*verify.Decision
+			isExpired := IsExpired(authorization)
+			if err == nil && (withdrawal != nil || isExpired) {
+				execution, err = cluster.ListExecution(ctx, authorization)
 			}
-			execution, err := cluster.ListExecution(ctx, authorization)
-			if finalResult := findFinalResult(execution); err == nil {
-				usabilities[position] = Usability{IsExpired: finalResult == nil && IsExpired(authorization), IsWithdrawn: precedesResult(withdrawal, finalResult)}
+			finalResult := findFinalResult(execution)
+			usability := Usability{IsExpired: finalResult == nil && isExpired, IsWithdrawn: precedesResult(withdrawal, finalResult)}
+			if err == nil && (searchErr == nil || usability.IsWithdrawn) {
+				usabilities[position] = &usability
 			}
 			return err
 		})
@@ -84,7 +87,7 @@ func mayWithdraw(event, authorization *verify.Decision) bool {
 	case pb.Outcome_OUTCOME_CONFIGURED:
 		return event.Index > authorization.Entry.GetConfiguration().GetEntryIndex() || authorization.Entry.GetConfiguration().GetSequence() == 0
 	default:
-		return event.Index > authorization.Index
+		return event.Index > authorization.Index && event.GetAction().GetSuspension().GetDomain() == authorization.Entry.GetDecision().GetDomain()
 	}
 }
 

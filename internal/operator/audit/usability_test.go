@@ -24,3 +24,15 @@ func TestCommitThatTheOfflineGateRefusesIsUnusable(t *testing.T) {
 		}
 	}
 }
+
+func TestSuspensionSelectsOnlyTheCommitsOfItsDomain(t *testing.T) {
+	log := genesistest.New(4, signing.Ed25519Verifier{}).Log
+	commit := &verify.Decision{Outcome: pb.Outcome_OUTCOME_COMMITTED, Configuration: log, Entry: &pb.Entry{Decision: &pb.Decision{Domain: "firewall"}}}
+	for domain, expected := range map[string]bool{"firewall": true, "access": false} {
+		action := &pb.Action{Body: &pb.Action_Suspension{Suspension: &pb.Suspension{Domain: domain}}}
+		suspension := &verify.Decision{Index: 1, Outcome: pb.Outcome_OUTCOME_SUSPENDED, Entry: &pb.Entry{Governance: &pb.Governance{Action: action}}}
+		if mayWithdraw(suspension, commit) != expected {
+			t.Errorf("mayWithdraw is %t for a suspension of %s, expected %t", !expected, domain, expected)
+		}
+	}
+}

@@ -20,11 +20,9 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"github.com/hashicorp/golang-lru/v2/expirable"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/internal/operator/judgereport"
 	"github.com/pilgrim-cloud/declog/internal/server/health"
 )
@@ -61,7 +59,7 @@ type Server struct {
 	// marksByRange is keyed by the first and last index of a page.
 	marksByRange *lru.Cache[[2]uint64, []mark]
 	// usabilities is keyed by the index of an authorization.
-	usabilities *expirable.LRU[uint64, audit.Usability]
+	usabilities *lru.Cache[uint64, datedUsability]
 }
 
 // CheckReaderRole returns nil if no validator answers, because the page also shows that state.
@@ -81,9 +79,10 @@ func Listen(cluster *client.Client, options Options) (*Server, error) {
 		return nil, err
 	}
 	cache, _ := lru.New[[2]uint64, []mark](maxCachedMarkSearches) // It fails only for a size below 1.
+	usabilities, _ := lru.New[uint64, datedUsability](maxCachedMarkSearches * rowsPerPage)
 	return &Server{
 		cluster: cluster, listener: listener, token: rand.Text(), options: options, follower: follower{marks: map[mark]bool{}}, marksByRange: cache,
-		usabilities: expirable.NewLRU[uint64, audit.Usability](maxCachedMarkSearches*rowsPerPage, nil, usabilityLifetime),
+		usabilities: usabilities,
 	}, nil
 }
 
