@@ -53,8 +53,11 @@ func TestCanceledMCPCallIsNotForwarded(t *testing.T) {
 			var sessionID string
 			var receiver *instance
 			var sendsCancellation atomic.Bool
+			var cancellation sync.Mutex // It is held until the cancellation is answered, which can follow the answer to its call.
 			gateway := f.startFaultyInstance(&faultyCluster{editEvidence: func(*bundle.Bundle) {
 				if sendsCancellation.Load() {
+					cancellation.Lock()
+					defer cancellation.Unlock()
 					requireEqual(t, receiver.sendMessage(t.Context(), sessionID, firstCancellation).Code, http.StatusAccepted)
 				}
 			}}, f.configureServer(f.remote.URL))
@@ -67,6 +70,8 @@ func TestCanceledMCPCallIsNotForwarded(t *testing.T) {
 			requireForwardCount := func(expectedCount, requestID int, name string) {
 				t.Helper()
 				gateway.sendMessage(t.Context(), sessionID, formatToolCall(requestID, name))
+				cancellation.Lock()
+				defer cancellation.Unlock()
 				requireEqual(t, len(f.listForwarded()), expectedCount)
 			}
 			sendsCancellation.Store(true)
