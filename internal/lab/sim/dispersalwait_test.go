@@ -37,7 +37,7 @@ func TestVoteWaitsWhileItsRationaleCannotBeDispersed(t *testing.T) {
 		}
 		s.runFor(time.Second)
 		submitted := s.submit(requestOptions{})
-		s.runFor(20 * time.Second)
+		s.runFor(time.Second)
 		s.network.dropsMessage = nil
 		if outcome := submitted.waitForOutcome(3 * time.Second); outcome != pb.Outcome_OUTCOME_COMMITTED {
 			s.failf("the outcome is %v, expected a commit", outcome)

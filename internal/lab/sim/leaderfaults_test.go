@@ -57,39 +57,50 @@ func (leader *node) delayBallots(victims []*node, delay, overdueDelay time.Durat
 	})
 }
 
+type leaderFault struct {
+	applyFault func(s *simulation, leaders []*node)
+	maxLatency time.Duration
+}
+
+var leaderFaults = map[string]leaderFault{
+	"killed": {func(_ *simulation, leaders []*node) { leaders[0].kill() }, 225 * time.Millisecond},
+	"paused": {func(_ *simulation, leaders []*node) { leaders[0].setPaused(true) }, 600 * time.Millisecond},
+	"three without power": {func(_ *simulation, leaders []*node) {
+		applyFault(leaders[:3], (*node).cutPower, nil)
+	}, 750 * time.Millisecond},
+	"equivocates": {func(_ *simulation, leaders []*node) { leaders[0].setBehaviors(adversary.EquivocatingLeader) }, time.Second},
+	"censors":     {func(_ *simulation, leaders []*node) { leaders[0].setBehaviors(adversary.CensoringLeader) }, 1200 * time.Millisecond},
+	"delays proposals": {func(_ *simulation, leaders []*node) {
+		leaders[0].isByzantine, leaders[0].proposalDelay = true, 250*time.Millisecond
+	}, 1200 * time.Millisecond},
+	"delays t validators": {func(s *simulation, leaders []*node) {
+		leaders[0].delayBallots(leaders[len(leaders)-s.log.Committee.GetFaultTolerance():], 1200*time.Millisecond, 1200*time.Millisecond)
+	}, 1200 * time.Millisecond},
+	"delays t validators up to each limit": {func(s *simulation, leaders []*node) {
+		leaders[0].delayBallots(leaders[len(leaders)-s.log.Committee.GetFaultTolerance():], time.Hour, 380*time.Millisecond)
+	}, 1500 * time.Millisecond},
+	"delays t validators up to the limit for repeated victims": {func(s *simulation, leaders []*node) {
+		leaders[0].delayBallots(leaders[len(leaders)-s.log.Committee.GetFaultTolerance():], time.Hour, 280*time.Millisecond)
+	}, 1500 * time.Millisecond},
+	"five cannot send":    {func(s *simulation, leaders []*node) { s.trackFault(s.blockLinks(leaders[:5], leaders[5:])) }, time.Second},
+	"five cannot receive": {func(s *simulation, leaders []*node) { s.trackFault(s.blockLinks(leaders[5:], leaders[:5])) }, time.Second},
+}
+
+var leaderFaultCommittee = committee{validatorCount: 22, byzantineCount: 2}
+
+// measureLeaderFault returns the latency of the slowest decision.
+func (s *simulation) measureLeaderFault(fault leaderFault) time.Duration {
+	leaders := s.listLeaders(len(s.nodes))
+	s.runAfter(time.Second, func() { fault.applyFault(s, leaders) })
+	return slices.Max(s.measureLatencies(leaders[5:], 40*time.Millisecond, 3*time.Second))
+}
+
 func TestFaultyLeadersDelayDecisionsBriefly(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		applyFault func(s *simulation, leaders []*node)
-		maxLatency time.Duration
-	}{
-		"killed": {func(_ *simulation, leaders []*node) { leaders[0].kill() }, 225 * time.Millisecond},
-		"paused": {func(_ *simulation, leaders []*node) { leaders[0].setPaused(true) }, 600 * time.Millisecond},
-		"three without power": {func(_ *simulation, leaders []*node) {
-			applyFault(leaders[:3], (*node).cutPower, nil)
-		}, 750 * time.Millisecond},
-		"equivocates": {func(_ *simulation, leaders []*node) { leaders[0].setBehaviors(adversary.EquivocatingLeader) }, time.Second},
-		"censors":     {func(_ *simulation, leaders []*node) { leaders[0].setBehaviors(adversary.CensoringLeader) }, 1200 * time.Millisecond},
-		"delays proposals": {func(_ *simulation, leaders []*node) {
-			leaders[0].isByzantine, leaders[0].proposalDelay = true, 250*time.Millisecond
-		}, 1200 * time.Millisecond},
-		"delays t validators": {func(s *simulation, leaders []*node) {
-			leaders[0].delayBallots(leaders[len(leaders)-s.log.Committee.GetFaultTolerance():], 1200*time.Millisecond, 1200*time.Millisecond)
-		}, 1200 * time.Millisecond},
-		"delays t validators up to each limit": {func(s *simulation, leaders []*node) {
-			leaders[0].delayBallots(leaders[len(leaders)-s.log.Committee.GetFaultTolerance():], time.Hour, 380*time.Millisecond)
-		}, 1500 * time.Millisecond},
-		"delays t validators up to the limit for repeated victims": {func(s *simulation, leaders []*node) {
-			leaders[0].delayBallots(leaders[len(leaders)-s.log.Committee.GetFaultTolerance():], time.Hour, 280*time.Millisecond)
-		}, 1500 * time.Millisecond},
-		"five cannot send":    {func(s *simulation, leaders []*node) { s.trackFault(s.blockLinks(leaders[:5], leaders[5:])) }, time.Second},
-		"five cannot receive": {func(s *simulation, leaders []*node) { s.trackFault(s.blockLinks(leaders[5:], leaders[:5])) }, time.Second},
-	} {
+	for name, testCase := range leaderFaults {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
-				s.startCluster(committee{validatorCount: 22, byzantineCount: 2})
-				leaders := s.listLeaders(len(s.nodes))
-				s.runAfter(time.Second, func() { testCase.applyFault(s, leaders) })
-				worst := slices.Max(s.measureLatencies(leaders[5:], 40*time.Millisecond, 3*time.Second))
+				s.startCluster(leaderFaultCommittee)
+				worst := s.measureLeaderFault(testCase)
 				if t.Logf("slowest decision: %v", worst); worst > testCase.maxLatency {
 					s.failf("the slowest decision took %v, expected at most %v", worst, testCase.maxLatency)
 				}

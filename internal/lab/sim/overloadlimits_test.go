@@ -74,19 +74,25 @@ func TestLineageOutageDuringSlowEvidenceKeepsTheGoodput(t *testing.T) {
 	})
 }
 
+// measureSlowEvidenceBesideAWaiver returns the settled service, and the rate that uses most of the slow links.
 // Calibration gives 16 validators no panels, and this waiver covers every domain.
-func TestSlowEvidenceBesideAWaivedLineageUsesMostOfTheLinks(t *testing.T) {
+func (d *loadDriver) measureSlowEvidenceBesideAWaiver() (settled loadResult, minRate float64) {
 	const rate, linkBytesPerSecond = 150, 100_000
+	d.limitResources(resourceModel{cpuFactor: 20})
+	d.offerLoad(rate, 2*time.Second)
+	d.requireService(d.offerLoad(rate, 2*time.Second), minGoodput*rate, 5*time.Second)
+	d.waiveLineageOf(d.getLeader(d.getTerm() + 2))
+	applyFault(d.listLineageOf(d.getLeader(d.getTerm()+2)), (*node).cutPower, nil)
+	applyFault(d.listLineageOf(d.getLeader(d.getTerm()+3)), func(n *node) { n.resources.evidenceBytesPerSecond = linkBytesPerSecond }, nil)
+	d.offerLoad(rate, commitDeadline)
+	d.offerLoad(rate, 4*time.Second)
+	return d.offerLoad(rate, 12*time.Second), 0.8 * float64(linkBytesPerSecond/measurePushBytes(d.committee))
+}
+
+func TestSlowEvidenceBesideAWaivedLineageUsesMostOfTheLinks(t *testing.T) {
 	runOverloadScenario(t, committee{validatorCount: 16, byzantineCount: 1}, nil, func(d *loadDriver) {
-		d.limitResources(resourceModel{cpuFactor: 20})
-		d.offerLoad(rate, 2*time.Second)
-		d.requireService(d.offerLoad(rate, 2*time.Second), minGoodput*rate, 5*time.Second)
-		d.waiveLineageOf(d.getLeader(d.getTerm() + 2))
-		applyFault(d.listLineageOf(d.getLeader(d.getTerm()+2)), (*node).cutPower, nil)
-		applyFault(d.listLineageOf(d.getLeader(d.getTerm()+3)), func(n *node) { n.resources.evidenceBytesPerSecond = linkBytesPerSecond }, nil)
-		d.offerLoad(rate, commitDeadline)
-		d.offerLoad(rate, 4*time.Second)
-		d.requireService(d.offerLoad(rate, 12*time.Second), 0.8*float64(linkBytesPerSecond/measurePushBytes(d.committee)), 30*time.Second)
+		settled, minRate := d.measureSlowEvidenceBesideAWaiver()
+		d.requireService(settled, minRate, 30*time.Second)
 	})
 }
 

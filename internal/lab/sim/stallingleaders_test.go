@@ -49,7 +49,19 @@ func TestCommitsResumeDespiteStallingLeadersAndALineageWithoutPower(t *testing.T
 	}
 }
 
-// Seven changes of the term have raised the backoff to its maximum, and the only proposal needs the censored lineage.
+// maximizeBackoff causes seven changes of the term.
+func (s *simulation) maximizeBackoff() {
+	for range 7 {
+		term := s.getTerm()
+		for s.getLeader(term).setPaused(true); s.getTerm() == term; {
+			s.runFor(100 * time.Millisecond)
+		}
+		s.getLeader(term).setPaused(false)
+		s.runFor(700 * time.Millisecond)
+	}
+}
+
+// The backoff has its maximum, and the only proposal needs the censored lineage.
 func TestCommitsResumeDespiteCensoringLeadersAndTheLargestBackoff(t *testing.T) {
 	for _, members := range []committee{
 		{validatorCount: 64, byzantineCount: 5, leaderTimeoutMs: 700},
@@ -59,14 +71,7 @@ func TestCommitsResumeDespiteCensoringLeadersAndTheLargestBackoff(t *testing.T) 
 		t.Run(fmt.Sprint(members.leaderTimeoutMs), func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
 				s.startCluster(members)
-				for range 7 {
-					term := s.getTerm()
-					for s.getLeader(term).setPaused(true); s.getTerm() == term; {
-						s.runFor(100 * time.Millisecond)
-					}
-					s.getLeader(term).setPaused(false)
-					s.runFor(700 * time.Millisecond)
-				}
+				s.maximizeBackoff()
 				healPartition := s.partition(s.nodes[:len(s.nodes)/2])
 				s.runFor(7 * time.Second)
 				term, leaders := s.getTerm(), s.listLeaders(s.log.ByzantineCount+2)

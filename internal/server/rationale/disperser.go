@@ -46,8 +46,10 @@ type DisperserConfig struct {
 	RunAfterSync func(callback func())
 	// GetProgress is nil for a departed validator, which has no ledger.
 	GetProgress func(*pb.Encoding) Progress
-	// FlushTexts and HandleChange are nil then too. HandleChange follows each removal from the queue, and each refusal that sets IsRefused.
+	// The other functions are nil then too. HandleChange follows each removal from the queue, and each refusal or timeout that sets IsStalled.
 	FlushTexts, HandleChange func()
+	// RequestBlock has a block ordered soon, even on an idle log.
+	RequestBlock func()
 }
 
 // Disperser empties the store's queue of rationales, one bundle at a time. It needs no ledger and signs nothing,
@@ -70,6 +72,8 @@ type Disperser struct {
 	// connected holds the validators that have sent a message since their latest disconnect.
 	// interrupted holds those that may have missed an offer, until they reply to a poll.
 	connected, interrupted validatorset.Set
+	clock                  orderingClock
+	terms                  termHistory
 }
 
 type dispersal struct {
@@ -93,6 +97,8 @@ type dispersal struct {
 	checksDueHeight uint64
 	// probeAt is the time of the next poll of the interrupted validators, which has no backoff.
 	probeAt time.Duration
+	// orderingTime is the advance of the orderingClock since the first offers.
+	orderingTime time.Duration
 }
 
 // StartDisperser is called on the loop.
@@ -111,6 +117,7 @@ func (d *Disperser) sendOffer(holder int, offer *pb.RationaleOffer) {
 }
 
 func (d *Disperser) runTick() {
+	d.advanceClock()
 	d.replaceOverdueCheckers()
 	switch now := d.config.Scheduler.GetElapsed(); {
 	case d.current != nil && !d.awaitsAcknowledgement(now) && now >= d.current.pollAt:
@@ -318,7 +325,7 @@ func (d *Disperser) HandleReply(holder int, reply *pb.RationaleReply) {
 			d.reportChange()
 		}
 	case progress == pb.RationaleProgress_RATIONALE_PROGRESS_OVER_BUDGET:
-		if current.refusers.Add(holder); d.IsRefused() {
+		if current.refusers.Add(holder); d.IsStalled() {
 			d.reportChange()
 		}
 	case progress == pb.RationaleProgress_RATIONALE_PROGRESS_CHECKED:

@@ -9,8 +9,8 @@ import (
 // Progress is what the speculative ledger shows of a bundle of this validator.
 type Progress struct {
 	// Height is that of the ledger.
-	Height    uint64
-	IsDurable bool
+	Height, FinalizedHeight uint64
+	IsDurable               bool
 	// StoredBy and CheckedBy are empty if IsDurable is set.
 	StoredBy, CheckedBy validatorset.Set
 	// Responsive and UnsealedCount, which counts the author's durable bundles, do not depend on the bundle.
@@ -23,6 +23,7 @@ func (h *Holder) GetOwnProgress(encoding *pb.Encoding) Progress {
 	state, own := h.config.Speculative, &pb.RationaleBundle{Author: h.authors[h.config.Self].name, Encoding: encoding}
 	progress := Progress{IsDurable: hasSameRoot(state.GetLastRationaleBundle(own.GetAuthor()), own), Responsive: state.GetResponsive()}
 	progress.Height, progress.UnsealedCount = state.GetCheckpoint().GetHeight(), state.CountUnsealedRationaleBundles(own.GetAuthor())
+	progress.FinalizedHeight = h.config.Finalized.GetHeight()
 	for validator := range h.config.Log.Committee.GetSize() {
 		if state.HasRationaleAcknowledgement(validator, own, false) {
 			progress.StoredBy.Add(validator)

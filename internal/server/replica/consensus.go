@@ -164,5 +164,6 @@ func (r *Replica) enterTerm(term uint64, leader int) {
 	r.leader, r.rounds = leader, roundTracer{environment: r.environment}
 	r.executor.DropUndecoded()
 	r.voter.EnterTerm()
+	r.rationales.enterTerm()
 	r.mempool.EnterTerm(term)
 }

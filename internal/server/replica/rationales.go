@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
@@ -24,6 +25,12 @@ func (p *rationaleParts) setConnected(peer int, isConnected bool) {
 	}
 }
 
+func (p *rationaleParts) enterTerm() {
+	if p.disperser != nil {
+		p.disperser.EnterTerm()
+	}
+}
+
 func sendRationaleMessage(network runloop.Network, peer int, message *pb.RationaleMessage) {
 	network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Rationale{Rationale: message}})
 }
@@ -38,8 +45,11 @@ func (p *rationaleParts) AcceptsTexts() bool { return !p.IsBlocked() && p.holder
 
 // IsBlocked implements voting.Dispersal.
 func (p *rationaleParts) IsBlocked() bool {
-	return p.disperser == nil || p.disperser.IsRefused() || !p.holder.HasOwnCapacity()
+	return p.disperser == nil || p.disperser.IsStalled() || p.disperser.IsRecovering() || !p.holder.HasOwnCapacity()
 }
+
+// GetOrderingTime implements voting.Dispersal.
+func (p *rationaleParts) GetOrderingTime() time.Duration { return p.disperser.GetOrderingTime() }
 
 // RequestBundle implements voting.Dispersal.
 func (p *rationaleParts) RequestBundle() { p.disperser.RequestBundle() }
@@ -70,6 +80,11 @@ func (r *Replica) connectRationales() {
 	if !r.config.IsReadOnly {
 		config := newDisperserConfig(r.config, r.syncer.RunAfterSync, send)
 		config.GetProgress, config.FlushTexts, config.HandleChange = r.rationales.holder.GetOwnProgress, r.voter.FlushTexts, r.handleDispersalChange
+		config.RequestBlock = func() {
+			if r.IsParticipating() && !r.finalized.IsCutOff() && !r.HasUnfinalizedContent() {
+				r.outbox.RequestHeartbeat()
+			}
+		}
 		r.rationales.disperser = rationale.StartDisperser(config)
 	}
 }

@@ -64,6 +64,8 @@ type judgment struct {
 	// rationale is nil unless vote has one. The store has no plain copy of a text with a shared digest, so a repeated vote takes rationaleText.
 	rationale     *rationale.Record
 	rationaleText string
+	// dispersalDeadline is the Dispersal.GetOrderingTime at which vote stops waiting for rationale.
+	dispersalDeadline time.Duration
 
 	confirmationRequestCount int
 	isConfirming             bool
