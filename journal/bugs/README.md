@@ -314,6 +314,9 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-330](v5-330-destroyed-names-outdate-nothing.md) | Closed | The objects that a Kubernetes change destroys outdated no evidence |
 | [V5-350](l33-slow-link-test.md#v5-350) | Open | links of 10 KB/s replace honest leaders |
 | [V5-351](v5-351-narrowing-refused.md) | Open | a narrowing of an IAM condition is refused |
+| [V5-370](v5-370-unbounded-wait-for-rationale.md) | Closed | a partial partition withheld the votes that had rationales |
+| [V5-371](v5-370-unbounded-wait-for-rationale.md) | Closed | one holder that refused a bundle of rationales stopped commits |
+| [V5-372](v5-372-rationales-miss-fault-targets.md) | Open | with rationales, three fault tests miss their targets |
 | [V5-360](v5-360-favorable-evidence-blocks-others.md) | Closed | Favorable evidence beyond the attempt limit blocked other authorizations |
 | [V5-361](v4-17-rewording.md#v5-361) | Open | valid variants of one resource are decided three at a time |
 | [V5-362](v5-360-favorable-evidence-blocks-others.md#v5-362) | Open | a favorable attested note beyond the attempt limit outdates older evidence of its change |

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -80,11 +81,18 @@ func TestOneRefusingHolderWithoutASpareStopsNoCommit(t *testing.T) {
 
 func TestStalledDispersalEndsBeforeTheDecisionDeadline(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
-		s.startClusterWithConfig(committee{validatorCount: 4, byzantineCount: 1}, addRationales)
+		const deadline = 5 * time.Second
+		s.startClusterWithConfig(committee{validatorCount: 4, byzantineCount: 1}, func(p *process, config *replica.Config) {
+			addRationales(p, config)
+			editParameters(func(parameters *pb.Parameters) {
+				parameters.JudgeTimeoutMs, parameters.DecisionDeadlineMs = deadline.Milliseconds(), deadline.Milliseconds()
+			})(p, config)
+		})
 		// The commit needs one late vote, and the ledger extends no deadline for f validators.
 		leaders := s.listLeaders(len(s.nodes))
-		leaders[1].judgeLatency = time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond - time.Second
-		s.runFor(time.Minute)
+		leaders[3].kill()
+		leaders[1].judgeLatency = deadline - time.Second
+		s.runFor(5 * time.Second)
 		s.network.dropsMessage = isRationaleMessage
 		s.commitAndCountRationales(leaders[0], time.Minute)
 	})
@@ -118,7 +126,8 @@ func TestBacklogOfSlowBundlesDelaysVotesBriefly(t *testing.T) {
 
 // The time without an ordering quorum does not count toward a timeout, and the lost offers are repeated in time.
 func TestVotesKeepTheirRationalesAcrossALossOfTheQuorum(t *testing.T) {
-	for _, duration := range []time.Duration{time.Second, 3 * time.Second, 20 * time.Second} {
+	for _, durationMs := range []int{300, 500, 700, 1000, 2000, 3000, 3500, 4100, 5100, 6100, 7100, 20_000} { // The heal falls into different phases of the polls.
+		duration := time.Duration(durationMs) * time.Millisecond
 		t.Run(duration.String(), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
 				s.startClusterWithConfig(committee{validatorCount: 4}, addRationales)
