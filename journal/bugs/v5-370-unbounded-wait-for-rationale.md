@@ -19,7 +19,7 @@ The timeouts use a clock that advances only while blocks are finalized. A waitin
 | `TestCommitsResumeDespiteFaultyLeadersAndAStalledDispersal` | The 10 s after a heal |
 | `TestVotesKeepTheirRationalesAcrossALossOfTheQuorum`, `TestSlowRoundsCauseNoOmissionOfRationales` | No needless omission |
 
-`TestVoteWaitsWhileItsRationaleCannotBeDispersed` had required a wait of 20 s, which is the bug. It now requires 1 s.
+`TestVoteWaitsWhileItsRationaleCannotBeDispersed` had required a wait of 20 s, which is the bug. It now requires 1 s. The setup of `TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle` blocks the dispersal for 1 s instead of 2.5 s.
 On separate processes, the first commit in the partial partition takes about 2 s, and the longest gap beside the refusing holder is 0.8 s.
 
 **Cost.** The votes under those conditions have no rationale, for good. An overload that delays a bundle by 2 s and 20 blocks is one of them. Only the validator's log shows it, and `status` does not.

@@ -9,6 +9,8 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -82,8 +84,17 @@ func TestOneRefusingHolderWithoutASpareStopsNoCommit(t *testing.T) {
 func TestStalledDispersalEndsBeforeTheDecisionDeadline(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
 		const deadline = 5 * time.Second
+		var late *node
 		s.startClusterWithConfig(committee{validatorCount: 4, byzantineCount: 1}, func(p *process, config *replica.Config) {
 			addRationales(p, config)
+			judgeCase := config.Judge
+			config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
+				if p.node != late {
+					judgeCase(judged, done)
+					return
+				}
+				p.RunAfter(deadline-time.Second, func() { judgeCase(judged, done) })
+			}
 			editParameters(func(parameters *pb.Parameters) {
 				parameters.JudgeTimeoutMs, parameters.DecisionDeadlineMs = deadline.Milliseconds(), deadline.Milliseconds()
 			})(p, config)
@@ -91,8 +102,8 @@ func TestStalledDispersalEndsBeforeTheDecisionDeadline(t *testing.T) {
 		// The commit needs one late vote, and the ledger extends no deadline for f validators.
 		leaders := s.listLeaders(len(s.nodes))
 		leaders[3].kill()
-		leaders[1].judgeLatency = deadline - time.Second
-		s.runFor(5 * time.Second)
+		late = leaders[1]
+		s.runFor(30 * time.Second) // The ledger no longer expects the killed validator.
 		s.network.dropsMessage = isRationaleMessage
 		s.commitAndCountRationales(leaders[0], time.Minute)
 	})

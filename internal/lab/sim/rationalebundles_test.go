@@ -131,10 +131,10 @@ func TestRationalesThatAreQueuedAtTheEndOfAnEpochAreDispersedBeforeTheHandoverEn
 func TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startClusterWithFastJudge()
-		// The first proposal occupies the disperser, so that the next two share a bundle.
+		// The first proposal occupies the disperser, so that the next two share a bundle. That ends before the bundle counts as stalled.
 		s.network.dropsMessage = isRationaleMessage
 		s.submit(requestOptions{})
-		s.runFor(dispersalDeadline)
+		s.runFor(500 * time.Millisecond)
 		sparedRequest := s.submit(requestOptions{})
 		s.runAfter(500*time.Millisecond, func() {
 			s.network.dropsMessage = func(message *pb.PeerMessage) bool {
