@@ -25,8 +25,35 @@ func (p *Plan) indexDependencies(module gjson.Result) {
 	}
 }
 
-// listPresentSources returns the addresses, without instance keys, of the resources whose values the plan has, and of the configured managed ones.
-func (p *Plan) listPresentSources() map[string]bool {
+// previousStateMember, in a saved plan, has the state from before the refresh.
+const previousStateMember = "tfstate-prev"
+
+// readPreviousSources sets p.previousSources from the content of previousStateMember.
+func (p *Plan) readPreviousSources(state []byte) {
+	p.previousSources = map[string]bool{}
+	for _, resource := range gjson.GetBytes(state, `resources.#(mode=="data")#`).Array() {
+		if resource.Get("instances.0").Exists() {
+			module := instanceKey().ReplaceAllString(resource.Get("module").Str, "")
+			p.previousSources[joinAddress(module, "data."+resource.Get("type").Str+"."+resource.Get("name").Str)] = true
+		}
+	}
+}
+
+// mayHaveReturnedCopy reports whether the configured data source at address, which has no instance or is postponed, can have returned an unmarked copy.
+func (p *planMapper) mayHaveReturnedCopy(address string) bool {
+	if p.previousSources == nil || !p.hasDeclarations() {
+		return slices.ContainsFunc(p.sensitiveValues, func(v sensitiveValue) bool { return !strings.HasPrefix(v.origin, "output.") })
+	}
+	graph := p.declarations.references
+	_, hasSensitiveArgument := graph.findReference(graph[address], p.isSensitiveReference)
+	isPostponed := slices.ContainsFunc(p.plannedChanges, func(r resourceChange) bool {
+		return !r.isManaged() && instanceKey().ReplaceAllString(r.Address, "") == address
+	})
+	return hasSensitiveArgument || p.previousSources[address] && !isPostponed
+}
+
+// listPresentSources returns the addresses, without instance keys, of the resources whose values the plan has, and of the blocks without values that hide no copy.
+func (p *planMapper) listPresentSources() map[string]bool {
 	addresses := map[string]bool{}
 	for _, r := range p.document.PriorState.Values.RootModule.listResources() {
 		addresses[instanceKey().ReplaceAllString(r.Address, "")] = true
@@ -35,17 +62,23 @@ func (p *Plan) listPresentSources() map[string]bool {
 		addresses[instanceKey().ReplaceAllString(r.PreviousAddress, "")] = true
 	}
 	for address, r := range p.configuredResources { // A block without instances is a dependency too.
-		addresses[address] = addresses[address] || r.isManaged()
+		addresses[address] = addresses[address] || r.isManaged() || !p.mayHaveReturnedCopy(address)
 	}
 	return addresses
 }
 
 // findAbsentSource returns a dependency of the resource's old object that the plan lacks and publicOutput does not list, or "".
+// A remote state counts even if the plan has it, because it can have dropped the output that the object has read.
 func (m *resourceMapper) findAbsentSource() string {
 	dependencies := slices.Concat(m.plan.stateDependencies[m.resource.Address], m.plan.stateDependencies[m.resource.PreviousAddress])
 	for _, address := range dependencies {
-		if !m.plan.getPresentSources()[address] && !harmlessSource().MatchString(address) && !m.plan.isPublicOrigin(address) &&
-			(!strings.Contains(address, remoteStateType) || !m.plan.isPublicOrigin(address+".outputs")) {
+		switch {
+		case harmlessSource().MatchString(address), m.plan.isPublicOrigin(address):
+		case strings.Contains("."+address, ".data."+remoteStateType+"."):
+			if !m.plan.isPublicOrigin(address + ".outputs") {
+				return address + ".outputs"
+			}
+		case !m.plan.getPresentSources()[address]:
 			return address
 		}
 	}

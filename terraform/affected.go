@@ -145,7 +145,7 @@ func (m *resourceMapper) listAffectedNames(hidesSensitiveValues bool) []string {
 	names := slices.Concat(m.listGrantedNames(hidesSensitiveValues), m.listKubernetesNames(hidesSensitiveValues), m.listReplicaNames(hidesSensitiveValues), m.listCandidateNames(hidesSensitiveValues))
 	region := m.findRegion()
 	location := strings.NewReplacer("{partition}", findPartition(region), "{region}", cmp.Or(region, "*"), "{account}", cmp.Or(m.findBoundAccount(), "*"))
-	identifiers, attributeBytes := slices.Concat(m.listIdentifiers(), m.listDeviceIdentifiers()), map[string]int{}
+	identifiers, attributeBytes := slices.Concat(m.listIdentifiers(), m.listDeviceIdentifiers(), m.listManagedSecrets()), map[string]int{}
 	for _, id := range identifiers {
 		attributeBytes[id.attribute] += len(id.prefixes) + len(strings.Fields(id.prefixes))*len(fmt.Sprint(id.value))
 	}

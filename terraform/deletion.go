@@ -66,7 +66,7 @@ func (m *resourceMapper) listDestroyedBlocks() map[string][]attributes {
 }
 
 // listDeviceIdentifiers returns the volume of each result of listRemovedBlocks, or else its snapshot, unless the state shows that a deletion retains it.
-// An instance owns its volumes, an image its snapshots and a database its managed secret, although each has an ARN of its own.
+// An instance owns its volumes and an image its snapshots, although each has an ARN of its own.
 func (m *resourceMapper) listDeviceIdentifiers() (identifiers []identifier) {
 	if !IsAWSProvider(m.resource.ProviderName) {
 		return nil
@@ -74,13 +74,12 @@ func (m *resourceMapper) listDeviceIdentifiers() (identifiers []identifier) {
 	for name, blocks := range m.listRemovedBlocks() {
 		for _, block := range blocks {
 			switch {
-			case name == "master_user_secret" && isKnownText(block["secret_arn"]):
-				identifiers = append(identifiers, identifier{name, "arn:", block["secret_arn"]})
+			case !strings.HasSuffix(name, "_block_device"):
 			case isKnownText(block["volume_id"]):
 				if m.isUpdate || block["delete_on_termination"] != false {
 					identifiers = append(identifiers, identifier{name, volumePrefix, block["volume_id"]})
 				}
-			case isKnownText(block["snapshot_id"]) && m.before["manage_ebs_snapshots"] != false:
+			case isKnownText(block["snapshot_id"]) && strings.HasPrefix(m.resource.Type, "aws_ami") && m.before["manage_ebs_snapshots"] != false:
 				identifiers = append(identifiers, identifier{name, snapshotPrefix, block["snapshot_id"]})
 			}
 		}

@@ -178,3 +178,34 @@ func TestJSONAloneDoesNotLogAnArgumentThatCanHaveASensitiveKey(t *testing.T) {
 		checkSensitiveError(t, err, isRefused, references)
 	}
 }
+
+// V5-301.
+func TestSelectedValueIsNotLoggedThroughAnUnlistedArgument(t *testing.T) {
+	text := addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"tenant-b"`, ""), "b")
+	const source = `data "aws_service_principal" "a" { service_name = local.names[KEY] }
+		resource "aws_instance" "a" { user_data = local.names[KEY] }
+		resource "random_pet" "a" { separator = local.names[KEY] }
+		resource "aws_sns_topic" "a" { name = NAME }`
+	for name, isSelected := range map[string]bool{
+		"data.aws_service_principal.a.name": true, "aws_instance.a.user_data": true, "random_pet.a.id": true, "aws_instance.a.id": false,
+	} {
+		for _, key := range []string{"var.a", "var.public"} {
+			_, err := readSavedPlan(t, text, strings.NewReplacer("KEY", key, "NAME", name).Replace(source)).ListChanges(nil)
+			checkSensitiveError(t, err, isSelected && key == "var.a", name+" with "+key)
+		}
+	}
+}
+
+// V5-301.
+func TestTryOfADecodedTemplateIsRefusedOnlyWithASensitiveArgument(t *testing.T) {
+	text := addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"tenant-b"`, ""), "b")
+	for expression, isRefused := range map[string]bool{
+		`try(yamldecode(templatefile("a", { zone = 1 })), {}).name`: false, `try(jsondecode(templatefile("a", {})).name, "a")`: false,
+		`try(provider::aws::arn_parse(var.public).resource, "a")`: false, `try(provider::aws::arn_parse(var.a).resource, "a")`: true,
+		`try(yamldecode(templatefile("a", { zone = var.a })), {}).name`: true, `try(regex("b", templatefile("a", {})), "a")`: true,
+		`try(local.names[templatefile("a", {})], "a")`: true,
+	} {
+		_, err := readSavedPlan(t, text, `resource "aws_sns_topic" "a" { name = `+expression+` }`).ListChanges(nil)
+		checkSensitiveError(t, err, isRefused, expression)
+	}
+}

@@ -63,3 +63,13 @@ func TestNarrowingToAnotherConditionOperatorIsNoNewGrant(t *testing.T) {
 	require.NoError(t, checkNarrowing("NumericLessThan"))
 	knownbug.ExpectFailure(t, "V5-351", checkNarrowing("NumericLessThanEquals"), "maps to access.grant")
 }
+
+// The removed block had name = local.names[var.a]. The state has no mark, and the plan has no trace of that index.
+func TestOldNameThatASensitiveKeySelectedIsNotLogged(t *testing.T) {
+	text := addSensitiveVariable(formatResources(formatResource("aws_sns_topic.a", "delete", `"name":"pool-two"`, "")), "tenant-bravo")
+	var violation error
+	if strings.Contains(formatLoggedText(readSavedPlan(t, text, `locals { names = { tenant-bravo = "pool-two" } }`)), "pool-two") {
+		violation = errors.New("the log has the selected name")
+	}
+	knownbug.ExpectFailure(t, "L17", violation, "selected name")
+}

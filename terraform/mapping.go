@@ -113,6 +113,8 @@ type planMapper struct {
 	// getPresentSources caches listPresentSources, and getLoggedGraph buildLoggedGraph.
 	getPresentSources func() map[string]bool
 	getLoggedGraph    func() referenceGraph
+	// getIdentifierArguments caches listIdentifierArguments.
+	getIdentifierArguments func() map[string]bool
 	// providers caches listProviderBlocks.
 	providers map[string]map[providerAddress]*providerBlock
 	// stateAccounts are those of all ARNs and caller identities in the state.
@@ -173,7 +175,8 @@ func (p *Plan) readResources(digestKey []byte) (mappers []*resourceMapper) {
 		sensitiveValues: p.listSensitiveValues(),
 	}
 	shared.getResourceValues, shared.getUnmarkedCopies = sync.OnceValue(p.listResourceValues), sync.OnceValue(shared.listUnmarkedCopies)
-	shared.getPresentSources, shared.getLoggedGraph = sync.OnceValue(p.listPresentSources), sync.OnceValue(p.buildLoggedGraph)
+	shared.getPresentSources, shared.getLoggedGraph = sync.OnceValue(shared.listPresentSources), sync.OnceValue(p.buildLoggedGraph)
+	shared.getIdentifierArguments = sync.OnceValue(shared.listIdentifierArguments)
 	shared.observeAccounts()
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned, p.listEphemeralChanges()) {
 		if mapper := shared.readResource(&resource); resource.hasEffect() {

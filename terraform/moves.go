@@ -38,6 +38,11 @@ func (w *Workspace) checkMoves(record *pb.RestrictionRecord) error {
 // addressTypePrefix captures the word after "aws_" in the resource type of an address, or of a prefix of addresses.
 var addressTypePrefix = compileLazily(`^(?:module\.[^.\[]+(?:` + instanceKeyPattern + `)?\.)*aws_([a-z0-9]+)[_.]`)
 
+// otherServicePrefixes are the words after "aws_" of types that belong to no service in servicesByTypePrefix. One can stand for several services, as cloudwatch does.
+var otherServicePrefixes = newNameSet(`api apigatewayv2 appconfig apprunner appsync batch bedrock cloudformation cloudwatch codecommit codedeploy codepipeline
+	cognito config dms elasticsearch emr fsx glacier guardduty keyspaces kinesis memorydb mq msk opensearch opensearchserverless organizations scheduler
+	securityhub ses sesv2 sfn timestreaminfluxdb timestreamwrite transfer`)
+
 // mayHaveLeftAddress reports whether the resource's object can have had an address that pattern selects.
 // After `terraform state mv` or an import, a plan equals that of an object that always had the new address. Only its service is invariant.
 func (r *resourceReferences) mayHaveLeftAddress(pattern string) bool {
@@ -46,5 +51,13 @@ func (r *resourceReferences) mayHaveLeftAddress(pattern string) bool {
 		return false
 	}
 	groups := addressTypePrefix().FindStringSubmatch(address)
-	return groups == nil || r.mayBelongTo(cmp.Or(servicesByTypePrefix[groups[len(groups)-1]], "*"))
+	if groups == nil {
+		return true
+	}
+	prefix := groups[len(groups)-1]
+	service := cmp.Or(servicesByTypePrefix[prefix], "*")
+	if otherServicePrefixes[prefix] {
+		service = prefix
+	}
+	return !r.resource.isStateOnly() && r.mayBelongTo(service)
 }

@@ -24,3 +24,24 @@ func TestMoveOutOfARestrictedAddressIsBlocked(t *testing.T) {
 		}
 	}
 }
+
+// L8.
+func TestRestrictionOfAnAddressDoesNotBlockAnotherService(t *testing.T) {
+	for _, test := range []struct {
+		restrictedType, resourceType string
+		isBlocked                    bool
+	}{
+		{"aws_cloudwatch_log_group", "aws_cloudwatch_log_group", true}, {"aws_opensearch_domain", "aws_elasticsearch_domain", true},
+		{"aws_main_route_table_association", "aws_route_table_association", true},
+		{"aws_cloudwatch_log_group", "aws_sns_topic", false}, {"aws_kinesis_stream", "aws_instance", false}, {"aws_s3_bucket", "null_resource", false},
+	} {
+		text := formatResources(formatResource(test.resourceType+".a", "update", `"id":"a"`, `"id":"a","description":"b"`))
+		if test.resourceType == "null_resource" {
+			text = strings.Replace(text, "hashicorp/aws", "hashicorp/null", 1)
+		}
+		workspace := require.Value(terraform.CreateWorkspace(t.TempDir(), parsePlan(text)))
+		if err := workspace.CheckRestrictions(newRestrictedState("terraform/" + test.restrictedType + ".audit")); errors.Is(err, verify.ErrRestricted) != test.isBlocked {
+			t.Errorf("%+v gives error %v", test, err)
+		}
+	}
+}

@@ -58,7 +58,7 @@ func readAssertions(values any) (tags []attributes) {
 }
 
 // listPlannedOwnerTags returns the result of readAssertions for the old and new values of each resource that describes the owner.
-// isComplete is set if one of them is the owner itself, and so has all its tags.
+// isComplete is set if one of them is the owner itself and is not forgotten, and so has all its current tags.
 func (m *resourceMapper) listPlannedOwnerTags() (tags []attributes, isComplete bool) {
 	reference := findOwnerReference(m.resource.Type)
 	for _, owner := range m.plan.getResourceValues() {
@@ -69,10 +69,17 @@ func (m *resourceMapper) listPlannedOwnerTags() (tags []attributes, isComplete b
 			tags = append(tags, readAssertions(owner.Values)...)
 			arn, _ := owner.Values["arn"].(string) // A data source can describe a role of the same name in another account.
 			isInAccount := arn == "" || strings.Contains(arn, ":"+m.findBoundAccount()+":") || reference.ownerType == groupType
-			isComplete = isComplete || isInAccount && (owner.Type == reference.ownerType || owner.Type == defaultGroupType)
+			isComplete = isComplete || isInAccount && (owner.Type == reference.ownerType || owner.Type == defaultGroupType) && !m.plan.isForgotten(owner.Address)
 		}
 	}
 	return tags, isComplete
+}
+
+// isForgotten reports whether the plan removes an object at address from the state without deleting it. Terraform does not refresh such an object.
+func (p *Plan) isForgotten(address string) bool {
+	return slices.ContainsFunc(p.document.ResourceChanges, func(r resourceChange) bool {
+		return (r.Address == address || r.PreviousAddress == address) && slices.Contains(r.Change.Actions, "forget")
+	})
 }
 
 // hasPostponedOwner reports whether a data source that the plan has not read yet can describe the owner.

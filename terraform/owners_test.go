@@ -132,3 +132,18 @@ func TestExistingDefaultGroupMustBeImported(t *testing.T) {
 		t.Errorf("the imported group has the restrictions %s, expected its change freeze", restrictions)
 	}
 }
+
+// V5-80: Terraform does not refresh a resource in a removed block, so its tags can be outdated.
+func TestForgottenOwnerDoesNotShowCurrentTags(t *testing.T) {
+	rule := formatResource(ruleType+".a", "create", "", formatIngress("10.1.0.0/24", 8443, 8443))
+	grant := formatResource("aws_iam_role_policy.a", "create", "", formatPrincipalPolicy("role", "ci"))
+	for _, test := range []struct{ resource, owner, values string }{{rule, "aws_security_group.b", `"id":"sg-1"`}, {grant, "aws_iam_role.b", `"name":"ci"`}} {
+		for actions, newValues := range map[string]string{"forget": "", "no-op": test.values} {
+			text := addMembers(formatResources(test.resource, formatResource(test.owner, actions, test.values, newValues)), outsideOwners)
+			summary := fmt.Sprint(summarizeChanges(listChanges(t, text)))
+			if strings.Contains(summary, "does not show whether") != (actions == "forget") {
+				t.Errorf("with the action %s of %s, the changes are %s", actions, test.owner, summary)
+			}
+		}
+	}
+}

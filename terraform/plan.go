@@ -49,6 +49,8 @@ type Plan struct {
 	configuredResources map[string]*resourceConfiguration
 	// stateDependencies has the member depends_on of each address in the prior state.
 	stateDependencies map[string][]string
+	// previousSources has the data sources, without instance keys, that had an instance before the refresh. It is nil without an unencrypted saved plan.
+	previousSources map[string]bool
 	// sources are the configuration files. They are nil without an unencrypted saved plan.
 	sources      []string
 	declarations declarations

@@ -225,3 +225,26 @@ func TestHoldOnAVolumeOrSnapshotCoversTheObjectThatOwnsIt(t *testing.T) {
 		}
 	}
 }
+
+// V5-302.
+func TestHoldCoversOnlyTheChangesThatCanDeleteItsSecretOrSnapshot(t *testing.T) {
+	const secret, snapshot, arn = "arn:aws:secretsmanager:r:1:secret:managed", "arn:aws:ec2:r::snapshot/snap-1", `"arn":"arn:aws:service:r:1:a",`
+	const database, warehouse = arn + `"master_user_secret":[{"secret_arn":"` + secret + `"}]`, arn + `"master_password_secret_arn":"` + secret + `"`
+	const managedDatabase, managedWarehouse = database + `,"manage_master_user_password":true`, warehouse + `,"manage_master_password":true`
+	for resource, covered := range map[string]string{
+		formatResource("aws_db_instance.a", "update", managedDatabase, database):                                        secret,
+		formatResource("aws_db_instance.a", "update", managedDatabase, managedDatabase+`,"port":1`):                     "",
+		formatResource("aws_redshift_cluster.a", "delete", managedWarehouse, ""):                                        secret,
+		formatResource("aws_redshift_cluster.a", "update", managedWarehouse, warehouse):                                 secret,
+		formatResource("aws_redshift_cluster.a", "update", managedWarehouse, managedWarehouse+`,"port":1`):              "",
+		formatResource("aws_cloudwatch_event_connection.a", "delete", arn+`"secret_arn":"`+secret+`"`, ""):              secret,
+		formatResource("aws_db_instance.a", "delete", arn+`"domain_auth_secret_arn":"`+secret+`"`, ""):                  "",
+		formatResource("aws_launch_configuration.a", "delete", arn+`"ebs_block_device":[{"snapshot_id":"snap-1"}]`, ""): "",
+	} {
+		for _, name := range []string{secret, snapshot} {
+			if change := mapLastChange(formatResources(resource)); isRestricted(change, name, "data.delete") != (name == covered) {
+				t.Errorf("%s affects %s, expected only %q", resource, getDescription(change, "affects"), covered)
+			}
+		}
+	}
+}

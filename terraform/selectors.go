@@ -38,9 +38,8 @@ func listSelectors(root hclsyntax.Expression) (selectors []hclsyntax.Expression)
 		case *hclsyntax.FunctionCallExpr:
 			name := strings.TrimPrefix(node.Name, "core::")
 			for index, argument := range node.Args {
-				_, isReference := argument.(*hclsyntax.ScopeTraversalExpr) // Its failure depends on no scalar.
-				if !isReference && (name == "can" || name == "try" && index < len(node.Args)-1) {
-					selectors = append(selectors, argument)
+				if name == "can" || name == "try" && index < len(node.Args)-1 {
+					selectors = append(selectors, listFailureOperands(argument)...)
 				}
 			}
 		}
@@ -53,6 +52,35 @@ func listSelectors(root hclsyntax.Expression) (selectors []hclsyntax.Expression)
 		}
 	}
 	return selectors
+}
+
+// listFailureOperands returns the expressions whose values decide whether an argument of can or try fails.
+func listFailureOperands(argument hclsyntax.Expression) []hclsyntax.Expression {
+	if _, isReference := argument.(*hclsyntax.ScopeTraversalExpr); isReference { // Its failure depends on no scalar.
+		return nil
+	}
+	if template := findDecodedTemplate(argument); template != nil { // Nothing outside the template tests a scalar of its result.
+		return template.Args
+	}
+	return []hclsyntax.Expression{argument}
+}
+
+// findDecodedTemplate returns the call of templatefile or templatestring if expression only decodes its result and selects constant members, and otherwise nil.
+func findDecodedTemplate(expression hclsyntax.Expression) *hclsyntax.FunctionCallExpr {
+	switch node := expression.(type) {
+	case *hclsyntax.RelativeTraversalExpr:
+		return findDecodedTemplate(node.Source)
+	case *hclsyntax.FunctionCallExpr:
+		switch strings.TrimPrefix(node.Name, "core::") {
+		case "templatefile", "templatestring":
+			return node
+		case "csvdecode", "jsondecode", "yamldecode":
+			if len(node.Args) == 1 {
+				return findDecodedTemplate(node.Args[0])
+			}
+		}
+	}
+	return nil
 }
 
 // markIteratedSelectors takes the references of one block. If a selector has each.value, or the value of a dynamic block, each for_each becomes a selector.
@@ -78,19 +106,67 @@ func (p *Plan) buildLoggedGraph() referenceGraph {
 	return graph
 }
 
+// listUnlistedInputs returns the references that buildLoggedGraph removes from the resource that r reads, and that can determine r.attribute.
+// A selected value has no mark, so listUnmarkedCopies does not find its copies.
+func (p *planMapper) listUnlistedInputs(r sourceReference) []sourceReference {
+	if p.declarations.resources[r.target] == nil {
+		return nil
+	}
+	names := strings.Split(r.target, ".")
+	isAWS := strings.HasPrefix(names[len(names)-2], "aws_")
+	isManaged := len(names) < 3 || names[len(names)-3] != "data"
+	return slices.DeleteFunc(slices.Clone(p.declarations.references[r.target]), func(input sourceReference) bool {
+		switch {
+		case !isAWS || input.argument == r.attribute:
+			return false
+		case inertAttributes[input.argument] && isManaged:
+			return true
+		}
+		return isManaged && r.attribute != "" && !p.getIdentifierArguments()[r.target+"."+input.argument]
+	})
+}
+
+// listIdentifierArguments returns ADDRESS.NAME, without instance keys, for each text attribute that the ID or ARN of its resource contains or, if it is new, can contain.
+func (p *planMapper) listIdentifierArguments() map[string]bool {
+	arguments := map[string]bool{}
+	for _, r := range p.getResourceValues() {
+		identifiers := fmt.Sprintln(r.Values["id"], r.Values["arn"])
+		for name, value := range r.Values {
+			isNewName := r.Values["id"] == unknownValue && (strings.HasSuffix(name, "_name") || strings.HasSuffix(name, "_identifier"))
+			if text, _ := value.(string); isNewName || text != "" && strings.Contains(identifiers, text) {
+				arguments[instanceKey().ReplaceAllString(r.Address, "")+"."+name] = true
+			}
+		}
+	}
+	return arguments
+}
+
+// isSensitiveOperand is isSensitiveReference, except for the call of a provider's function, whose result has only the marks of its arguments.
+func (p *planMapper) isSensitiveOperand(r sourceReference) bool {
+	return !strings.HasPrefix(r.declaration, "provider::") && p.isSensitiveReference(r)
+}
+
 // checkSelectors returns ErrSensitiveValue if a listed argument or an instance key of the resource can depend on a sensitive selector.
 func (m *resourceMapper) checkSelectors() error {
 	if !m.plan.hasDeclarations() {
 		return m.checkHiddenSelectors()
 	}
 	var origin sourceReference
-	graph := m.plan.getLoggedGraph()
-	if _, isFound := graph.findReference(m.listLoggedReferences(m.isLoggedArgument), func(r sourceReference) (isSensitive bool) {
-		if r.isSelector {
-			origin, isSensitive = graph.findReference([]sourceReference{r}, m.plan.isSensitiveReference)
-		}
-		return isSensitive
-	}); !isFound {
+	graph, isFound, isVisited := m.plan.getLoggedGraph(), false, map[string]bool{}
+	for pending := m.listLoggedReferences(m.isLoggedArgument); len(pending) > 0 && !isFound; {
+		var inputs []sourceReference
+		_, isFound = graph.findReference(pending, func(r sourceReference) (isSensitive bool) {
+			if !isVisited[r.getAddress()] {
+				isVisited[r.getAddress()], inputs = true, append(inputs, m.plan.listUnlistedInputs(r)...)
+			}
+			if r.isSelector {
+				origin, isSensitive = graph.findReference([]sourceReference{r}, m.plan.isSensitiveOperand)
+			}
+			return isSensitive
+		})
+		pending = inputs
+	}
+	if !isFound {
 		return nil
 	}
 	return fmt.Errorf("an argument can depend on %s, which is %w; an index, try and can drop its mark, so keep it out of them, or, if it is no secret, "+

@@ -238,3 +238,49 @@ func TestWriteReportsAMarkedOldValue(t *testing.T) {
 		}
 	}
 }
+
+// L17: the remote state can have dropped the sensitive output after which the topic was named.
+func TestOldIdentifierIsNotLoggedIfItDependsOnARemoteStateWithOnlyPublicOutputs(t *testing.T) {
+	for public, isLogged := range map[string]bool{remoteState + ".outputs.vpc_id": false, remoteState + ".outputs": true} {
+		text := addMembers(formatResources(formatResource("aws_sns_topic.a", "delete", `"name":"contract"`, "")), fmt.Sprintf(
+			`"output_changes":{"declog_public":{"after":[%q]}},"prior_state":{"values":{"root_module":{"resources":[{"address":"aws_sns_topic.a","depends_on":[%q]},
+			{"address":%[2]q,"mode":"data","type":"terraform_remote_state","values":{"outputs":{"vpc_id":"vpc-1"}}}]}}}`, public, remoteState))
+		if logged := formatLoggedText(readSavedPlan(t, text, "")); strings.Contains(logged, "contract") != isLogged {
+			t.Errorf("with %q declared public, the plan logs %s", public, logged)
+		}
+	}
+}
+
+// L17.
+func TestDataSourceWithoutValuesCountsOnlyIfItCanHaveReturnedACopy(t *testing.T) {
+	const previousState = `{"resources":[{"mode":"data","type":"aws_sqs_queue","name":"a","instances":[{}]}]}`
+	for _, test := range []struct {
+		previousState, name              string
+		hasSecret, isPostponed, isLogged bool
+	}{
+		{"{}", "var.public", true, false, true}, {"{}", "var.a", true, false, false}, {previousState, "var.public", false, false, false},
+		{previousState, "var.public", true, true, true}, {previousState, "var.a", true, true, false},
+		{"", "var.public", false, false, true}, {"", "var.public", true, false, false},
+	} {
+		resources := []string{formatResource("aws_sns_topic.a", "delete", `"name":"contract"`, "")}
+		if test.isPostponed {
+			resources = append(resources, `{"address":"data.aws_sqs_queue.a","mode":"data","type":"aws_sqs_queue",
+				"provider_name":"registry.terraform.io/hashicorp/aws","change":{"actions":["read"],"after":{}}}`)
+		}
+		text := addMembers(formatResources(resources...),
+			`"prior_state":{"values":{"root_module":{"resources":[{"address":"aws_sns_topic.a","depends_on":["data.aws_sqs_queue.a"]}]}}}`)
+		const block = `"resources":[{"address":"data.aws_sqs_queue.a","mode":"data","type":"aws_sqs_queue"}]`
+		if test.hasSecret {
+			text = strings.Replace(addSensitiveVariable(text, "k7qz2m9xw4vb"), `"root_module":{"variables"`, `"root_module":{`+block+`,"variables"`, 1)
+		} else {
+			text = addMembers(text, `"configuration":{"root_module":{`+block+`}}`)
+		}
+		members := map[string]string{"tfconfig/m-/main.tf": "data \"aws_sqs_queue\" \"a\" {\ncount = 0\nname = " + test.name + "\n}"}
+		if test.previousState != "" {
+			members["tfstate-prev"] = test.previousState
+		}
+		if logged := formatLoggedText(require.Value(createArchive(t, text, members).ReadPlan(t.Context()))); strings.Contains(logged, "contract") != test.isLogged {
+			t.Errorf("%+v logs %s", test, logged)
+		}
+	}
+}

@@ -23,3 +23,13 @@ An approval does not lift that refusal, so it was not made. The expected failure
 Such an absent source now counts as a copy for that object, except a data source that returns no identifier (`TestOldIdentifierIsNotLoggedIfItsDependencyHasLeftThePlan`). Removing a data store together with a data source that it used needs `declog_public`.
 
 **Open.** A state records no dependency on a variable. If a failed write has also removed the mark, the argument above holds.
+
+**A model that tested that fix found a leak and two regressions.**
+
+- A remote state dropped its sensitive output, and stayed in the plan for a public one. The deletion logged the name. A dependency on a remote state now counts unless `declog_public` lists all its outputs, or the dependent resource (`TestOldIdentifierIsNotLoggedIfItDependsOnARemoteStateWithOnlyPublicOutputs`).
+  So a configuration that lists each output by name pays the cost above for the objects that depend on that state.
+- A data source with `count = 0`, and one whose read is postponed, are not in `prior_state`, and counted as absent in configurations without any secret. Counting every configured block as present would reopen the leak for a source that this plan disables.
+  Such a block now counts if its references lead to a sensitive value, or if the saved plan's previous state has an instance and the plan reads none. With the JSON alone, it counts if the plan has a sensitive value (`TestDataSourceWithoutValuesCountsOnlyIfItCanHaveReturnedACopy`).
+
+**Also open.** That tester saw the deletion of a name that a sensitive key had selected (V5-301) log the name. The index leaves with the block, so the plan equals that of a public name beside any sensitive variable. The expected failure is `TestOldNameThatASensitiveKeySelectedIsNotLogged`.
+By reasoning, an encoded copy from a data source with public arguments is missed too if that source is postponed, or was disabled in an earlier run.

@@ -20,3 +20,6 @@ The tests are `TestRestrictionOfAnAddressPrefixCoversAnObjectThatLeftIt` and `ex
 
 So these restrictions can be placed again. An object cannot leave its service, so one whose address has an AWS resource type blocks only the updates and deletions that can belong to that service. Comparing the types would be wrong, because an import can give an object another one, such as `aws_alb` for `aws_lb`.
 The tests are `TestRestrictionOfAnAddressCoversAnObjectThatLeftIt` and `exemptions.txtar`.
+
+**Unlisted services.** A model that tested this found that the address of a log group blocked firewall rules and `terraform_data`, because a type outside the table of services could belong to any. That default is needed for types such as `aws_main_route_table_association`, which belongs to EC2.
+A second list now has the prefixes that belong to none of the table's services, and state-only resources belong to no service (`TestRestrictionOfAnAddressDoesNotBlockAnotherService`).

@@ -13,3 +13,12 @@ The JSON alone lacks local values. If it has a sensitive value, an argument that
 **Tests.** `TestElementThatASensitiveKeySelectsIsNotLogged` and `TestJSONAloneDoesNotLogAnArgumentThatCanHaveASensitiveKey`.
 
 **Cost.** An index that only shares a variable with a secret can be refused until `declog_public` lists the origin.
+
+**A model that tested the fix found a leak and a regression.**
+
+- A selected name was logged after it passed through an unlisted argument of a data source. The search skipped those arguments, because a comparison finds the copies of a marked value, but a selected value has no mark.
+  It now follows each argument that can determine the attribute that is read. For a managed AWS resource, that is the argument of the same name and those in its ID or ARN (`TestSelectedValueIsNotLoggedThroughAnUnlistedArgument`).
+- `try(yamldecode(templatefile(...)), {})` was an error without any secret, because a template can call `sensitive` itself. If the argument of `try` or `can` only decodes a template, only the template's arguments count now. A provider's function counts only through its arguments (`TestTryOfADecodedTemplateIsRefusedOnlyWithASensitiveArgument`).
+  Exempting templates everywhere would reopen the leak for a key that a template marks. So an index or another computed argument that uses a template's result still needs `templatefile()` in `declog_public`. A fallback can reveal that a template has failed on a secret that it reads itself.
+
+The deletion of a selected name is a part of [L17](l17-old-name-from-secret.md).

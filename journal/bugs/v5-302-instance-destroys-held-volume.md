@@ -12,3 +12,11 @@ Comparing all values of removed blocks was rejected: a held bucket would then ha
 **Test.** `TestHoldOnAVolumeOrSnapshotCoversTheObjectThatOwnsIt`.
 
 **Cost.** A hold on a volume also blocks a change of its size or tags through the instance.
+
+**A model that tested the fix found a wrong pass and a regression.**
+
+- Under a hold on a managed secret, the gate passed an update that clears `manage_master_user_password`, and the deletion of a Redshift cluster. The plan of that update keeps the computed block, and Redshift has the ARN in a plain attribute.
+  `managedsecrets.go` now lists the attributes and flags, selected from the provider's schema. No run against AWS has confirmed that it deletes each of those secrets.
+- A hold on a snapshot blocked the deletion of a launch configuration that only names it, because an absent `manage_ebs_snapshots` counted as true. Only images own snapshots now.
+
+The test is `TestHoldCoversOnlyTheChangesThatCanDeleteItsSecretOrSnapshot`.

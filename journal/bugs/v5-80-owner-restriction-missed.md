@@ -26,3 +26,6 @@ The default is now the opposite: no plan is trusted to have current tags, and ea
 `--simulate-evidence` fabricates that record for a plan's JSON, so that the example needs no Terraform.
 
 The tests are in `refresh_test.go`, and `refresh.txtar` uses the real provider. A pipeline must adopt `--create` or `apply`, or its operators approve these changes.
+
+**A forgotten owner.** A model that tested these fixes removed a frozen group from the state with a `removed` block, and added a rule to it in the same plan. Terraform 1.11 does not refresh such a resource, even under `--create`, so its old tags passed for current ones. OpenTofu 1.11 refreshes it.
+An owner with the action `forget` no longer counts as read, with either program, so the rule escalates unless a data source reads the owner (`TestForgottenOwnerDoesNotShowCurrentTags`).
