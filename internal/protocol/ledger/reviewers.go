@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/protocol/rules"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -22,22 +25,52 @@ func hashDenial(change *pb.Change, resourceKey conflictKey) signing.Digest {
 	return signing.Hash("denied-change", []byte(change.GetAction()), resourceKey[:])
 }
 
+// listDenialKeys returns the keys under which a denial of change is recorded, and those under which an approval of it meets one.
+// The ledger has no names, so a resource with a wildcard meets each denial in the directory that precedes the wildcard.
+func listDenialKeys(change *pb.Change, r *rules.Rules) (recorded, searched []signing.Digest) {
+	recordedKeys, searchedKeys := listResourceKeys(change.GetResource(), r)
+	for _, key := range recordedKeys {
+		recorded = append(recorded, hashDenial(change, key))
+	}
+	for _, key := range searchedKeys {
+		searched = append(searched, hashDenial(change, key))
+	}
+	hashDirectory := func(directory string) signing.Digest {
+		return signing.Hash("denied-directory", []byte(change.GetAction()), []byte(directory))
+	}
+	name := bundle.ListSpellings(change.GetResource()).Normalized
+	for _, directory := range bundle.AppendAncestors([]string{"", name}, name) {
+		recorded = append(recorded, hashDirectory(directory))
+	}
+	if offset := strings.IndexAny(name, bundle.Wildcards); offset >= 0 {
+		searched = append(searched, hashDirectory(name[:max(strings.LastIndexByte(name[:offset], '/'), 0)]))
+	}
+	return recorded, searched
+}
+
+// IsBoundByDenial reports whether the operators' denial of the change denied keeps the teams from approving change.
+func IsBoundByDenial(change, denied *pb.Change) bool {
+	r := rules.GetRules(signing.ProtocolVersion)
+	recorded, _ := listDenialKeys(denied, r)
+	_, searched := listDenialKeys(change, r)
+	return slices.ContainsFunc(searched, func(key signing.Digest) bool { return slices.Contains(recorded, key) })
+}
+
 // recordOperatorDenial keeps the teams from approving the same action on the same resource for governance.ResolutionWindowMs.
 func (l *Ledger) recordOperatorDenial(signed *pb.SignedAction) {
 	resolution := signed.GetAction().GetResolution()
 	if resolution == nil || resolution.GetApproved() || resolution.GetTeam() != "" || !l.getRules().RequiresEligibleApprovals {
 		return
 	}
-	change := resolution.GetProposal().GetChange()
-	recorded, _ := listResourceKeys(change.GetResource(), l.getRules())
+	recorded, _ := listDenialKeys(resolution.GetProposal().GetChange(), l.getRules())
 	for _, key := range recorded {
-		l.resolutions.addDigest(hashDenial(change, key), l.getAnswerTimeMs(signed))
+		l.resolutions.addDigest(key, l.getAnswerTimeMs(signed))
 	}
 }
 
 func (l *Ledger) hasOperatorDenial(change *pb.Change) bool {
-	_, searched := listResourceKeys(change.GetResource(), l.getRules())
-	return slices.ContainsFunc(searched, func(key conflictKey) bool { return l.resolutions.getCount(hashDenial(change, key)) > 0 })
+	_, searched := listDenialKeys(change, l.getRules())
+	return slices.ContainsFunc(searched, func(key signing.Digest) bool { return l.resolutions.getCount(key) > 0 })
 }
 
 // hashAttestorLoss returns the key in l.resolutions that stands for the loss of an attestor of the domain in the configuration with this sequence.

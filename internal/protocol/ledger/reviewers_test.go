@@ -354,6 +354,23 @@ func TestTeamApprovesOnlyWhatTheEntryProvesEligible(t *testing.T) {
 	}
 }
 
+func TestWildcardEvadesNoDenial(t *testing.T) {
+	h := newClaimHarness(t)
+	h.applyAction(h.draftChange(newTeam("pay")))
+	h.applyAction(h.draftResolution(h.escalateChange("pay/eu/b"), false))
+	for resource, isBound := range map[string]bool{
+		"pay/eu/b/": true, "pay/eu/b*": true, "pay/eu/b/*": true, "pay/eu/?": true, "pay/*": true, "pay/e*/b": true,
+		"pay/us/*": false, "pay/eu/c": false, "pay/eu/c/*": false,
+	} {
+		requireEqual(t, "IsBoundByDenial of "+resource, IsBoundByDenial(&pb.Change{Resource: resource}, &pb.Change{Resource: "pay/eu/b"}), isBound)
+		if review := h.draftReview(h.escalateChange(resource), true, "pay", "pay-0"); isBound {
+			h.requireRejected(review, "the operators have denied")
+		} else {
+			h.applyAction(review)
+		}
+	}
+}
+
 func TestNoSpellingOfAParentSegmentIsInAScope(t *testing.T) {
 	h := newClaimHarness(t)
 	h.applyAction(h.draftChange(newTeam("pay")))

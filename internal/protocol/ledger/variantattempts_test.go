@@ -13,13 +13,15 @@ const variantCooldownMs = 60_000
 
 // newVariantHarness has policies that attest nothing.
 func newVariantHarness(t *testing.T, version uint32) *harness {
-	return startInVersion(t, newFixture(4, editParameters(func(p *pb.Parameters) { p.CooldownMs = variantCooldownMs }), func(source *pb.Genesis) {
-		for _, edited := range source.GetConfiguration().GetPolicies() {
-			for _, obligation := range edited.GetObligations() {
-				obligation.Predicate, obligation.BoundToResource = "value.ok", false
-			}
+	return startInVersion(t, newFixture(4, editParameters(func(p *pb.Parameters) { p.CooldownMs = variantCooldownMs }), removeAttestedFields), version)
+}
+
+func removeAttestedFields(source *pb.Genesis) {
+	for _, edited := range source.GetConfiguration().GetPolicies() {
+		for _, obligation := range edited.GetObligations() {
+			obligation.Predicate, obligation.BoundToResource = "value.ok", false
 		}
-	}), version)
+	}
 }
 
 func (h *harness) newVariant(resource string, number int) *pb.Attempt {
@@ -91,4 +93,39 @@ func TestEscalationsOfVariantsAreThrottled(t *testing.T) {
 		h.decideVariant(h.admitAttempt(0, h.newVariantCall("looping", -2-number)), newEndorsement(""), escalated, attemptLimitReason)
 	}
 	h.requireIgnored(0, h.newVariantCall("looping", -1), ErrThrottled)
+}
+
+func TestVariantLimitsOfCallersAndTheirGatewaySpanUnattestedResources(t *testing.T) {
+	h := startInVersion(t, newFixture(4, addGatewayRoles, editParameters(func(p *pb.Parameters) { p.CooldownMs = variantCooldownMs }), removeAttestedFields), signing.ProtocolVersion)
+	newCall := func(caller string, number int) *pb.Attempt {
+		name := fmt.Sprint(caller, "/", number)
+		proposal := newProposal(name, name)
+		proposal.Caller = caller
+		return h.newAttempt(proposal, 60_000)
+	}
+	refuseCalls := func(caller string, callCount int) {
+		var ids []signing.Digest
+		for number := range callCount {
+			ids = append(ids, h.queueAttempt(number%4, newCall(caller, number)))
+		}
+		h.executeBlock(0)
+		for _, id := range ids {
+			h.queueEvidence(id)
+			h.queueVote(h.online, id, newRejection("/0"))
+		}
+		requireEqual(t, "refused count of "+caller, len(h.executeBlock(0).Entries), callCount)
+	}
+	// The draws beyond a caller's limit do not count for its gateway.
+	refuseCalls("looping", maxGatewayVariantDraws)
+	h.requireIgnored(0, newCall("looping", -1), ErrThrottled)
+	for number := range gatewayLimitFactor - 2 {
+		refuseCalls(fmt.Sprint("agent-", number), maxVariantDraws)
+	}
+	refuseCalls("penultimate", maxVariantDraws-1)
+	endorsed := h.admitAttempt(0, newCall("endorsed", 0))
+	refuseCalls("last", 1)
+	h.decideVariant(endorsed, newEndorsement(""), escalated, attemptLimitReason)
+	h.requireIgnored(0, newCall("new-agent", 0), ErrThrottled)
+	h.runFor(variantCooldownMs + 2000)
+	h.admitAttempt(0, newCall("new-agent", 0))
 }

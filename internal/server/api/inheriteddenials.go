@@ -30,12 +30,13 @@ func (s *service) checkInheritedDenials(ctx context.Context, backend *Backend, r
 		return newError(connect.CodeUnavailable, "no signed checkpoint covers the %d entries from before the upgrade yet", endIndex)
 	}
 	change := resolution.GetProposal().GetChange()
+	// The index has only the literal resource, so the query selects all denials.
 	query := &pb.SearchQuery{
-		Outcome: pb.Outcome_OUTCOME_RESOLVED_DENIED, Resource: change.GetResource(), FirstTimeMs: max(backend.Replica.GetLedgerTimeMs()-governance.ResolutionWindowMs, 0),
+		Outcome: pb.Outcome_OUTCOME_RESOLVED_DENIED, FirstTimeMs: max(backend.Replica.GetLedgerTimeMs()-governance.ResolutionWindowMs, 0),
 	}
 	denial, err := backend.searchEntry(ctx, query, 0, endIndex, func(entry *pb.Entry) bool {
 		denied := entry.GetGovernance().GetAction().GetResolution()
-		return denied != nil && denied.GetTeam() == "" && denied.GetProposal().GetChange().GetAction() == change.GetAction()
+		return denied != nil && denied.GetTeam() == "" && ledger.IsBoundByDenial(change, denied.GetProposal().GetChange())
 	})
 	if err != nil {
 		return newError(connect.CodeUnavailable, "the search for a denial from before the upgrade failed: %s", err.Error())
