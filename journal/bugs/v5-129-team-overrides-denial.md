@@ -20,7 +20,10 @@ The mark was set at the end of the first block of version 5, so a configuration 
 **Denials from before the upgrade.** The state of version 4 has one key for a resolution, whether it approved or denied, and none for its change. The validator that takes a team's approval now searches the entries from before the upgrade for a denial of that action on that resource, and answers `unavailable` if it cannot.
 The script `calibration/team-overrides-denial-of-release-4` shows it. No Go test covers that search, because none can write a denial in a block of version 4 through the API.
 
-**What stays open.** A lying validator can skip the search, and the search knows one spelling of the resource (`TestTeamOverridesNoDenialFromBeforeVersion5`, an expected failure).
+**Wildcards and spellings.** A model that tested the fix had a team approve `item/b*` and `item/b/*` after the denial of `item/b`. The ledger has only digests of denied names, so it now also records each directory above one, and a name with a wildcard meets every denial in the directory before that wildcard (`TestWildcardEvadesNoDenial`). So `item/c*` needs operators too.
+The search for earlier denials now reads all denials of the 90 days, and compares them with the ledger's own function. The script, run with `item/a/` and `item/a*`, shows both refused. If that search exceeds 10 s, teams get `unavailable` and operators must approve; its time with many denials was not measured.
+
+**What stays open.** A lying validator can skip the search (`TestTeamOverridesNoDenialFromBeforeVersion5`, an expected failure).
 Failing closed in the ledger would end all approvals by teams for 90 days in every log that had a resolution. Ending that state when operators register a team again was rejected, because they would do that without knowing what they waive.
 A complete fix needs the old denials in the state, by the reports of more than `f` validators. It was not built.
 
