@@ -320,6 +320,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-360](v5-360-favorable-evidence-blocks-others.md) | Closed | Favorable evidence beyond the attempt limit blocked other authorizations |
 | [V5-361](v4-17-rewording.md#v5-361) | Open | valid variants of one resource are decided three at a time |
 | [V5-362](v5-360-favorable-evidence-blocks-others.md#v5-362) | Open | a favorable attested note beyond the attempt limit outdates older evidence of its change |
+| [V5-410](v5-410-probe-blocks-test-of-socket.md) | Closed | a test hung if a probe overtook its case |
 
 ## The open bugs of release 0.3
 

@@ -104,7 +104,7 @@ func TestAgentReplacesStaleSocketAndReceivesTheCase(t *testing.T) {
 	stale.SetUnlinkOnClose(false)
 	require.NoError(t, stale.Close())
 	address := startAgent(t, unixPrefix+path, "", nil, judgeFunc(func(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
-		received <- c
+		recordCase(received, c)
 		return newRejecter("v1")(ctx, c)
 	}))
 	_, err = newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: address}).Judge(t.Context(), sent)
@@ -315,7 +315,7 @@ func TestAgentsAbstentionIsFinalWhateverItsReason(t *testing.T) {
 func TestCalibrationCaseHasTheTimesOfALiveProposal(t *testing.T) {
 	received := make(chan *justification.Case, 1)
 	address := startAgent(t, loopbackAddress, "", nil, judgeFunc(func(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
-		received <- c
+		recordCase(received, c)
 		return newRejecter("v1")(ctx, c)
 	}))
 	startedAt, options := time.Now().Truncate(time.Millisecond), longTimeouts
@@ -327,5 +327,12 @@ func TestCalibrationCaseHasTheTimesOfALiveProposal(t *testing.T) {
 	}
 	if unmet := justification.ListUnmetObligations(actual); len(unmet) > 0 {
 		t.Errorf("the agent's case has the unmet obligations %v", unmet)
+	}
+}
+
+// recordCase omits probes, which follow any call that takes over a second.
+func recordCase(received chan<- *justification.Case, c *justification.Case) {
+	if c.Policy.Source.GetDomain() != "probe" {
+		received <- c
 	}
 }

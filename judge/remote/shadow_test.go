@@ -27,7 +27,7 @@ func TestSignaturesDoNotIdentifyACalibrationCase(t *testing.T) {
 	require.NoError(t, verifyAttestations(sent))
 	received := make(chan *justification.Case, 2)
 	address := startAgent(t, loopbackAddress, "", nil, judgeFunc(func(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
-		received <- c
+		recordCase(received, c)
 		return newRejecter("v1")(ctx, c)
 	}))
 	router := newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: address})
