@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidwall/gjson"
+
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -49,6 +51,32 @@ func CompleteRejection(c *Case, citations []*pb.Citation) []*pb.Citation {
 		}
 	}
 	return completed[:min(len(completed), MaxObligations)]
+}
+
+// ObjectingRecord is an attested record that contradicts an obligation.
+type ObjectingRecord struct {
+	Obligation *pb.Obligation
+	Value      gjson.Result
+}
+
+// ListObjectingRecords returns the contrary records of the obligations that CompleteRejection cites.
+// It omits those whose member "decision" is "pending" or "approved", such as a non-owner's approval: they fail a predicate, but deny nothing.
+func ListObjectingRecords(c *Case) (objecting []ObjectingRecord) {
+	objections := CompleteRejection(c, nil)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, obligation := range c.Policy.Source.GetObligations() {
+		number := uint32(index + 1)
+		if !slices.ContainsFunc(objections, func(objection *pb.Citation) bool { return objection.GetObligation() == number }) {
+			continue
+		}
+		for _, record := range c.listContraryRecords(number) {
+			if decision := record.value.Get("decision").Str; decision != "pending" && decision != "approved" {
+				objecting = append(objecting, ObjectingRecord{Obligation: obligation, Value: record.value})
+			}
+		}
+	}
+	return objecting
 }
 
 func findCitationOf(citations []*pb.Citation, obligation, item uint32) int {
@@ -132,6 +160,19 @@ func (c *Case) listObjections(number uint32) (objections []*pb.Citation) {
 func (c *Case) findContraryRecords(number uint32) (newest, latest *datedRecord) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	for _, record := range c.listContraryRecords(number) {
+		if newest == nil || record.item.GetAttestation().GetIssuedAtMs() > newest.item.GetAttestation().GetIssuedAtMs() {
+			newest = record
+		}
+		if latest == nil || latest.isOlder(record) || record.isWrapper || record.hasUnreadableTime {
+			latest = record
+		}
+	}
+	return newest, latest
+}
+
+// listContraryRecords requires c.mutex.
+func (c *Case) listContraryRecords(number uint32) (contrary []*datedRecord) {
 	records := c.listDatedRecords(number)
 	hasNonHeader := map[uint32]bool{}
 	for index := range records {
@@ -141,16 +182,9 @@ func (c *Case) findContraryRecords(number uint32) (newest, latest *datedRecord) 
 	}
 	for index := range records {
 		// A header says nothing about this change, but it is one only beside other records.
-		record := &records[index]
-		if record.class != classContrary || record.mayBeHeader && hasNonHeader[record.itemNumber] {
-			continue
-		}
-		if newest == nil || record.item.GetAttestation().GetIssuedAtMs() > newest.item.GetAttestation().GetIssuedAtMs() {
-			newest = record
-		}
-		if latest == nil || latest.isOlder(record) || record.isWrapper || record.hasUnreadableTime {
-			latest = record
+		if record := &records[index]; record.class == classContrary && (!record.mayBeHeader || !hasNonHeader[record.itemNumber]) {
+			contrary = append(contrary, record)
 		}
 	}
-	return newest, latest
+	return contrary
 }

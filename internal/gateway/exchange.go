@@ -49,11 +49,15 @@ type exchange struct {
 	proposalKey string
 }
 
-func (e *exchange) admitCaller() (err error) {
+func (e *exchange) admitCaller() error {
+	return e.admitWithLimiter(e.limiter)
+}
+
+func (e *exchange) admitWithLimiter(l *limiter) (err error) {
 	if e.admission.RLock(); e.isClosed {
 		err = errors.New("the gateway is shutting down")
 	} else if err = e.applyRegistration(); err == nil {
-		e.release, err = e.limiter.admitCall(e.caller.name)
+		e.release, err = l.admitCall(e.caller.name)
 	}
 	if err != nil {
 		e.admission.RUnlock()

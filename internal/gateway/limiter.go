@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"maps"
+	"math"
 	"sync"
 	"time"
 
@@ -9,6 +10,10 @@ import (
 )
 
 const limiterSweepInterval = time.Minute
+
+// cancellationBurstFactor is the number of instances whose running calls a caller can cancel through one instance at once.
+// Cancellations have their own limiter, because no MCP client repeats a throttled notification, and the calls hold the slots of theirs.
+const cancellationBurstFactor = 16
 
 // limiter bounds the rate and the concurrency of each caller, so that one caller cannot exhaust what all of them share.
 type limiter struct {
@@ -22,6 +27,12 @@ type limiter struct {
 type usage struct {
 	bucket      *rate.Limiter
 	activeCount int
+}
+
+// newLimiter multiplies limits.ConcurrentCalls by burstFactor.
+func newLimiter(limits Limits, burstFactor int) *limiter {
+	limits.ConcurrentCalls = min(limits.ConcurrentCalls, math.MaxInt/burstFactor) * burstFactor
+	return &limiter{limits: limits, usages: map[string]*usage{}}
 }
 
 // admitCall returns a function that ends the call.

@@ -145,7 +145,7 @@ func (h *cancelHandler) cancelCalls(key requestKey) (isFound bool) {
 
 // recordCancellation returns nil once the claim ID of key has a new grant and its result.
 func recordCancellation(e *exchange, key requestKey) *answer {
-	if err := e.admitCaller(); err != nil {
+	if err := e.admitWithLimiter(e.cancellationLimiter); err != nil {
 		return e.finishExchange(err)
 	}
 	defer e.releaseCaller()

@@ -171,3 +171,19 @@ func TestCallThatWaitsForTheChildIsCheckedAgain(t *testing.T) {
 	require.NoError(t, <-firstResult)
 	require.NoError(t, callWithText(t.Context(), upstream, "other"))
 }
+
+// V5-403.
+func TestCancellationIsRecordedBeyondTheLimitsOfCalls(t *testing.T) {
+	f := newMCPFixture(t, "")
+	receiver := f.startFaultyInstance(&faultyCluster{}, func(config *Config) {
+		f.configureServer(f.remote.URL)(config)
+		config.Limits = Limits{CallsPerSecond: 0.001, ConcurrentCalls: 1}
+	})
+	receiver.sendMessage(t.Context(), "session", formatToolCall(3, "approved-3"))
+	requireText(t, receiver.sendMessage(t.Context(), "session", formatToolCall(4, "approved-4")).Body.String(), "throttled")
+	for _, requestID := range []string{"2", "1"} {
+		requireEqual(t, receiver.sendMessage(t.Context(), "session", strings.Replace(firstCancellation, "1", requestID, 1)).Code, http.StatusAccepted)
+	}
+	f.startFaultyInstance(&faultyCluster{}, f.configureServer(f.remote.URL)).sendMessage(t.Context(), "session", formatToolCall(1, "approved-1"))
+	requireEqual(t, fmt.Sprint(f.listForwarded()), `[write {"name":"approved-3"} <nil>]`)
+}

@@ -14,7 +14,7 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// checkCurrentFacts returns errEnded if new evidence fails or contradicts an obligation, unless the evidence of decision did so too.
+// checkCurrentFacts returns errEnded if new evidence fails or contradicts an obligation, unless the evidence of decision did so in the same way.
 // A retry can come days after that evidence, and the log knows nothing of a hold that a source of record has placed since.
 func (e *exchange) checkCurrentFacts(ctx context.Context, decision *verify.Decision) error {
 	if findDomain(decision) == nil {
@@ -53,6 +53,8 @@ type failedObligation struct {
 	name string
 	// isContradicted marks a contrary record, such as a denial, which can stand beside a supporting one.
 	isContradicted bool
+	// approver and decision are members of that record, so that a waiver covers no other denial. Its other members can change with each collection.
+	approver, decision string
 }
 
 func listFailedObligations(decision *verify.Decision, evidence *bundle.Bundle, expiresAtMs int64) (failed []failedObligation) {
@@ -60,8 +62,10 @@ func listFailedObligations(decision *verify.Decision, evidence *bundle.Bundle, e
 	for _, unmet := range justification.ListUnmetObligations(c) {
 		failed = append(failed, failedObligation{name: unmet.Name})
 	}
-	for _, objection := range justification.CompleteRejection(c, nil) {
-		failed = append(failed, failedObligation{name: c.Policy.Source.GetObligations()[objection.GetObligation()-1].GetName(), isContradicted: true})
+	for _, record := range justification.ListObjectingRecords(c) {
+		failed = append(failed, failedObligation{
+			name: record.Obligation.GetName(), isContradicted: true, approver: record.Value.Get("approver").String(), decision: record.Value.Get("decision").String(),
+		})
 	}
 	return failed
 }

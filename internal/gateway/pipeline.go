@@ -49,13 +49,14 @@ type Cluster interface {
 
 // pipeline is what all requests of an instance share. The log holds the state of each call, so losing any of this loses only time.
 type pipeline struct {
-	cluster          Cluster
-	clientName       string
-	allowsSimulation bool
-	hasWebhook       bool
-	limiter          *limiter
-	metrics          *metrics
-	logger           *slog.Logger
+	cluster             Cluster
+	clientName          string
+	allowsSimulation    bool
+	hasWebhook          bool
+	limiter             *limiter
+	cancellationLimiter *limiter
+	metrics             *metrics
+	logger              *slog.Logger
 
 	// registration is nil while the client is revoked.
 	registration atomic.Pointer[genesis.Client]
@@ -88,8 +89,9 @@ type pipeline struct {
 
 func newPipeline(lifetime context.Context, config *Config, logger *slog.Logger) *pipeline {
 	p := &pipeline{
-		allowsSimulation: config.AllowSimulation, hasWebhook: len(config.Kubernetes) > 0, limiter: &limiter{limits: config.Limits, usages: map[string]*usage{}},
-		metrics: newMetrics(), logger: logger, lifetime: lifetime, shutdownTimeout: 2 * time.Minute, ledgerTimeMargin: time.Minute,
+		allowsSimulation: config.AllowSimulation, hasWebhook: len(config.Kubernetes) > 0, limiter: newLimiter(config.Limits, 1),
+		cancellationLimiter: newLimiter(config.Limits, cancellationBurstFactor),
+		metrics:             newMetrics(), logger: logger, lifetime: lifetime, shutdownTimeout: 2 * time.Minute, ledgerTimeMargin: time.Minute,
 		generations: newCache[callID, generation](cachedCallCount), escalations: newCache[callID, uint64](cachedEscalationCount),
 		withdrawals: newCache[callID, uint64](cachedEscalationCount), refusedFacts: newCache[uint64, signing.Digest](cachedCallCount),
 		submissions: map[generation]*task[*verify.Decision]{},

@@ -182,14 +182,7 @@ func TestRetryDoesNotUseACommitThatNewerFactsContradict(t *testing.T) {
 func TestRetryDoesNotUseACommitAfterCollectingADenial(t *testing.T) {
 	f := newFixture(t)
 	f.startFaultyInstance(&faultyCluster{dropsClaims: true}, nil).requireStatus(statusUnavailable, approvedCall)
-	signer := require.Value(signing.ReadKeyFile(filepath.Join(f.deployment.ClientDirectory, "attestors", "approval-service.key")))
-	f.startFaultyInstance(&faultyCluster{editEvidence: func(evidence *bundle.Bundle) {
-		items := evidence.ListItems()
-		denial := items[slices.IndexFunc(items, func(item bundle.Item) bool { return item.Kind == "approval" })]
-		denial.Name, denial.Content = "denial.json", bytes.Replace(denial.Content, []byte(`"decision":"approved"`), []byte(`"decision":"denied"`), 1)
-		denial.Attestation = bundle.SignAttestation(f.admin.GetLog().ID, signer, denial.Kind, denial.Content, proto.CloneOf(denial.Attestation))
-		*evidence = *require.Value(bundle.New(append(items, denial)))
-	}}, nil).requireStatus(statusRefused, approvedCall)
+	f.startFaultyInstance(&faultyCluster{editEvidence: f.addDecisions("denied")}, nil).requireStatus(statusRefused, approvedCall)
 	f.requireCounts(2, 0)
 }
 
@@ -348,4 +341,37 @@ func TestRetryNamesTheClaimOfAnotherExecutor(t *testing.T) {
 	requireText(t, retry.body, "another executor")
 	requireEqual(t, retry.entry, commit.Index)
 	f.requireCounts(1, 0)
+}
+
+// addDecisions returns an editEvidence that attests a copy of the approval for each decision, with an approver of its own.
+func (f *fixture) addDecisions(decisions ...string) func(*bundle.Bundle) {
+	signer := require.Value(signing.ReadKeyFile(filepath.Join(f.deployment.ClientDirectory, "attestors", "approval-service.key")))
+	return func(evidence *bundle.Bundle) {
+		items := evidence.ListItems()
+		approval := items[slices.IndexFunc(items, func(item bundle.Item) bool { return item.Kind == "approval" })]
+		for index, decision := range decisions {
+			item := approval
+			item.Name, item.Content = fmt.Sprint("decision-", index), bytes.Replace(item.Content, []byte(`"decision":"approved"`), fmt.Appendf(nil, `"decision":%q`, decision), 1)
+			item.Content = bytes.Replace(item.Content, []byte(`"approver":"`), fmt.Appendf(nil, `"approver":"owner-%d-`, index), 1)
+			item.Attestation = bundle.SignAttestation(f.admin.GetLog().ID, signer, item.Kind, item.Content, proto.CloneOf(item.Attestation))
+			items = append(items, item)
+		}
+		*evidence = *require.Value(bundle.New(items))
+	}
+}
+
+// V5-400.
+func TestPendingRecordDoesNotWaiveALaterDenial(t *testing.T) {
+	f := newFixture(t)
+	f.startFaultyInstance(&faultyCluster{dropsClaims: true, editEvidence: f.addDecisions("pending")}, nil).requireStatus(statusUnavailable, approvedCall)
+	f.startFaultyInstance(&faultyCluster{editEvidence: f.addDecisions("denied")}, nil).requireStatus(statusRefused, approvedCall)
+	f.requireCounts(2, 0)
+}
+
+// V5-401.
+func TestPendingRecordDoesNotEndAnAuthorization(t *testing.T) {
+	f := newFixture(t)
+	f.startFaultyInstance(&faultyCluster{dropsClaims: true}, nil).requireStatus(statusUnavailable, approvedCall)
+	f.startFaultyInstance(&faultyCluster{editEvidence: f.addDecisions("pending")}, nil).requireStatus(statusForwarded, approvedCall)
+	f.requireCounts(1, 1)
 }

@@ -2,12 +2,16 @@ package server_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidwall/gjson"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/attestor/source"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -126,4 +130,46 @@ func TestDenialBesideAnApprovalIsAlsoAttestedAtTheCurrentTime(t *testing.T) {
 			t.Errorf("with a denial for %s, the ages and record counts are %s, expected %s", deniedResource, actual, expected)
 		}
 	}
+}
+
+// formatDecision returns a record about grant.
+func formatDecision(approver, role, decision string, age time.Duration) string {
+	return fmt.Sprintf(`{"decision":%q,"approver":%q,"approved_at":%q,"role":%q,"action":"access.grant","resource":%q,"content":%s}`,
+		decision, approver, formatTime(-age), role, grant.GetResource(), grant.GetContent())
+}
+
+// collectApprovals returns the approval items for grant while the source has the given records.
+func (s *testServer) collectApprovals(records ...string) []bundle.Item {
+	s.writeFile("approval.json", "["+strings.Join(records, ",")+"]")
+	return slices.DeleteFunc(require.Value(s.collectEvidence(grant, "")).ListItems(), func(item bundle.Item) bool { return item.Kind != "approval" })
+}
+
+// V5-402.
+func TestRevokedApprovalIsAlsoAttestedAtTheCurrentTime(t *testing.T) {
+	s := startServer(t, identityCommand+formatCommand("approval", "cat approval.json"))
+	for decision, expected := range map[string]string{"revoked": `["revoked"]`, "expired": `["expired"]`, "pending": "", "approved": ""} {
+		var actual string
+		startMs := time.Now().UnixMilli()
+		for _, item := range s.collectApprovals(formatDecision("user/ann", "owner", decision, time.Hour), formatDecision("user/carl", "reviewer", "approved", time.Hour)) {
+			if item.Attestation.GetIssuedAtMs() >= startMs {
+				actual += gjson.GetBytes(item.Content, "#.decision").Raw
+			}
+		}
+		if actual != expected {
+			t.Errorf("with the decision %s, the items of the current time have the decisions %q, expected %q", decision, actual, expected)
+		}
+	}
+}
+
+// V5-404. The ledger escalates a change whose approval item is not newer than the one for which it was refused.
+func TestApprovalAfterADenialSupersedesTheRefusedItem(t *testing.T) {
+	s := startServer(t, identityCommand+formatCommand("approval", "cat approval.json"))
+	approval := formatDecision("user/ann", "owner", "approved", time.Hour)
+	refused := s.collectApprovals(approval, formatDecision("user/carl", "owner", "denied", time.Minute))[0]
+	approved := s.collectApprovals(approval, formatDecision("user/carl", "owner", "approved", time.Second))[0]
+	var err error
+	if issuedAtMs := approved.Attestation.GetIssuedAtMs(); issuedAtMs <= refused.Attestation.GetIssuedAtMs() {
+		err = fmt.Errorf("the item with both approvals has issued_at_ms %d, expected more than the refused item's %d", issuedAtMs, refused.Attestation.GetIssuedAtMs())
+	}
+	knownbug.ExpectFailure(t, "V5-404", err, "the item with both approvals")
 }

@@ -2,10 +2,11 @@ package server
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
-	"github.com/tidwall/gjson"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -24,16 +25,41 @@ func (s *service) signItems(log *genesis.Log, obligations []*pb.Obligation, quer
 	if err != nil {
 		return nil, err
 	}
-	denials := slices.DeleteFunc(slices.Clone(answer.Records), func(record jsontext.Value) bool { return !isDenial(gjson.ParseBytes(record)) })
-	if len(denials) == 0 || joined.GetAttestation().GetIssuedAtMs() == query.Time.UnixMilli() {
+	if joined.GetAttestation().GetIssuedAtMs() == query.Time.UnixMilli() {
 		return []*pb.AttestedItem{joined}, nil
 	}
 	joinedCase, err := buildCase(log, query, joined)
-	if err != nil || len(justification.CompleteRejection(joinedCase, nil)) == 0 {
-		return []*pb.AttestedItem{joined}, err
+	if err != nil {
+		return nil, err
 	}
-	repeated, err := s.signAnswer(log.ID, obligations, query, source.Answer{Records: denials, DependsOn: answer.DependsOn})
+	denials := listDenials(joinedCase)
+	if len(denials) == 0 {
+		return []*pb.AttestedItem{joined}, nil
+	}
+	repeated, err := s.signRecords(log.ID, obligations, query, source.Answer{Records: denials, DependsOn: answer.DependsOn}, nil)
 	return []*pb.AttestedItem{joined, repeated}, err
+}
+
+// listDenials returns the records that contradict an obligation and have a decision with which they approve no change, so that a new date renews nothing.
+func listDenials(c *justification.Case) (denials []jsontext.Value) {
+	isListed := map[string]bool{}
+	for _, record := range justification.ListObjectingRecords(c) {
+		if !isListed[record.Value.Raw] && (isDenial(record.Value) || isUnacceptedDecision(c.Policy.Source, record)) {
+			isListed[record.Value.Raw], denials = true, append(denials, jsontext.Value(record.Value.Raw))
+		}
+	}
+	return denials
+}
+
+var decisionComparison = regexp.MustCompile(`\bvalue\.decision\s*(==\s*|in\s*\[\s*)['"]`)
+
+// isUnacceptedDecision reports whether the predicate of record's obligation lists the accepted decisions, and no predicate of policy has that of record, such as "revoked".
+func isUnacceptedDecision(policy *pb.Policy, record justification.ObjectingRecord) bool {
+	decision := record.Value.Get("decision").Str
+	return decision != "" && decisionComparison.MatchString(record.Obligation.GetPredicate()) &&
+		!slices.ContainsFunc(policy.GetObligations(), func(obligation *pb.Obligation) bool {
+			return strings.Contains(strings.ReplaceAll(obligation.GetPredicate(), `"`, "'"), "'"+decision+"'")
+		})
 }
 
 // checkObjectionsRemain returns an error if the records of one source contradict an obligation that joined meets.

@@ -17,8 +17,13 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// signAnswer dates the item before the sources were read, so that every change that they may have missed outdates it.
 func (s *service) signAnswer(logID signing.Digest, obligations []*pb.Obligation, query source.Query, answer source.Answer) (*pb.AttestedItem, error) {
+	return s.signRecords(logID, obligations, query, answer, answer.Records)
+}
+
+// signRecords dates the item before the sources were read, so that every change that they may have missed outdates it.
+// An item for a single use gets the time of the oldest approval in datingRecords instead, if there is one.
+func (s *service) signRecords(logID signing.Digest, obligations []*pb.Obligation, query source.Query, answer source.Answer, datingRecords []jsontext.Value) (*pb.AttestedItem, error) {
 	content, err := json.Marshal(answer.Records)
 	if err != nil {
 		return nil, err
@@ -38,7 +43,7 @@ func (s *service) signAnswer(logID signing.Digest, obligations []*pb.Obligation,
 	}
 	justification.AddRequiredDependencies(attestation, []*pb.Policy{{Obligations: obligations}}, query.Kind, content)
 	if attestation.GetSingleUse() {
-		approvedAt, err := findApprovalTime(answer.Records, query.Time)
+		approvedAt, err := findApprovalTime(datingRecords, query.Time)
 		if err != nil {
 			return nil, fmt.Errorf("kind %q is for a single use: %w", query.Kind, err)
 		}
