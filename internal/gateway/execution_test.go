@@ -22,6 +22,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -157,6 +158,23 @@ func TestNothingIsForwardedWhileWithdrawalsCannotBeSearched(t *testing.T) {
 	cluster.failsSearches.Store(false)
 	gateway.requireStatus(statusForwarded, approvedCall)
 	f.requireCounts(1, 1)
+}
+
+// V5-405.
+func TestNewInstanceDoesNotNeedTheArchiveBeforeTheExecutionWindow(t *testing.T) {
+	f := newFixture(t)
+	window := time.Duration(f.admin.GetLog().Parameters.GetExecutionWindowMs()) * time.Millisecond
+	f.startFaultyInstance(&faultyCluster{firstHotTimeMs: time.Now().Add(-2 * window).UnixMilli()}, nil).requireStatus(statusForwarded, approvedCall)
+}
+
+func TestNewInstanceDoesNotNeedTheArchiveWithinTheExecutionWindow(t *testing.T) {
+	f := newFixture(t)
+	gateway := f.startFaultyInstance(&faultyCluster{firstHotTimeMs: time.Now().Add(-time.Minute).UnixMilli()}, nil)
+	var err error
+	if response := require.Value(gateway.sendRequest(t.Context(), approvedCall)); response.status != statusForwarded {
+		err = fmt.Errorf("a new call has the status %s: %s", response.status, response.body)
+	}
+	knownbug.ExpectFailure(t, "V5-405", err, "search for a withdrawal")
 }
 
 func TestUnsentCallKeepsItsApproval(t *testing.T) {

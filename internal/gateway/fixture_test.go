@@ -247,6 +247,8 @@ type faultyCluster struct {
 	// firstRetainedIndex has the effect of retention on the reads of claims.
 	firstRetainedIndex atomic.Uint64
 	failsSearches      atomic.Bool
+	// firstHotTimeMs has the effect of an unreadable archive on each search that starts before it.
+	firstHotTimeMs int64
 	// ledgerTimeMargin replaces that of the instance unless it is 0.
 	ledgerTimeMargin time.Duration
 	// injectFault runs before and after each submission, claim, query and result. Its error replaces the step or its answer.
@@ -261,7 +263,7 @@ func (c *faultyCluster) GetByIndex(ctx context.Context, index uint64) (*verify.D
 }
 
 func (c *faultyCluster) Search(ctx context.Context, query *pb.SearchQuery, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
-	if c.failsSearches.Load() {
+	if c.failsSearches.Load() || firstIndex == 0 && query.GetFirstTimeMs() < c.firstHotTimeMs {
 		return func(yield func(*verify.Decision, error) bool) { yield(nil, context.DeadlineExceeded) }
 	}
 	return c.Client.Search(ctx, query, firstIndex)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -53,10 +55,18 @@ func (e *exchange) checkKnownWithdrawal(ctx context.Context) error {
 }
 
 func (p *pipeline) indexWithdrawals(ctx context.Context, firstIndex uint64) error {
+	var maxAge time.Duration
+	if firstIndex == 0 { // A withdrawal matters only until the execute-by time of its authorization, and older entries may need the archive.
+		current, err := p.cluster.GetRecentConfiguration(ctx)
+		if err != nil {
+			return err
+		}
+		maxAge = findLongestExecutionWindow(current) + p.ledgerTimeMargin
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, outcome := range []pb.Outcome{pb.Outcome_OUTCOME_WITHDRAWN, pb.Outcome_OUTCOME_LABELLED} {
 		group.Go(func() error {
-			for entry, err := range p.searchRecent(ctx, &pb.SearchQuery{Outcome: outcome}, firstIndex, retryWindow) {
+			for entry, err := range p.searchRecent(ctx, &pb.SearchQuery{Outcome: outcome}, firstIndex, maxAge) {
 				if err == nil {
 					err = p.indexWithdrawal(ctx, entry.Entry.GetGovernance().GetAction())
 				}
@@ -68,6 +78,20 @@ func (p *pipeline) indexWithdrawals(ctx context.Context, firstIndex uint64) erro
 		})
 	}
 	return group.Wait()
+}
+
+// findLongestExecutionWindow covers all epochs up to that of current, because an authorization keeps the window of its epoch.
+// It assumes retryWindow for an epoch whose proof current lacks.
+func findLongestExecutionWindow(current *genesis.Log) time.Duration {
+	windowMs := current.Parameters.GetExecutionWindowMs()
+	for epoch := uint64(genesis.Epoch); epoch < current.GetEpoch(); epoch++ {
+		if start := current.FindEpoch(epoch); start != nil {
+			windowMs = max(windowMs, start.Parameters.GetExecutionWindowMs())
+		} else {
+			windowMs = max(windowMs, retryWindow.Milliseconds())
+		}
+	}
+	return time.Duration(windowMs) * time.Millisecond
 }
 
 func (p *pipeline) indexWithdrawal(ctx context.Context, action *pb.Action) error {

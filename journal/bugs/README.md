@@ -312,6 +312,12 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-318](v5-318-late-answer-to-other-claims.md) | Closed | Three checks still passed on a late answer |
 | [V5-319](v5-319-collected-denial-withdraws-nothing.md) | Closed | A denial beside an approval withdrew nothing |
 | [V5-330](v5-330-destroyed-names-outdate-nothing.md) | Closed | The objects that a Kubernetes change destroys outdated no evidence |
+| [V5-400](v5-400-pending-record-waives-denial.md) | Closed | A pending record waived a later denial |
+| [V5-401](v5-401-pending-record-ends-approval.md) | Closed | A pending record ended the operators' approval |
+| [V5-402](v5-402-revoked-approval-withdraws-nothing.md) | Closed | A revoked approval withdrew nothing |
+| [V5-403](v5-403-throttled-cancellation.md) | Closed | A throttled cancellation let its write run |
+| [V5-404](v5-404-retracted-denial.md) | Open | a change escalates after its denier has approved it |
+| [V5-405](v5-405-new-gateway-needs-archive.md) | Open | a gateway that starts can need the archive |
 | [V5-350](l33-slow-link-test.md#v5-350) | Open | links of 10 KB/s replace honest leaders |
 | [V5-351](v5-351-narrowing-refused.md) | Open | a narrowing of an IAM condition is refused |
 | [V5-370](v5-370-unbounded-wait-for-rationale.md) | Closed | a partial partition withheld the votes that had rationales |

@@ -21,3 +21,5 @@ Refusing writes without a session ID was not chosen: protocol version 2026-07-28
 The check now follows the last handshake, also that of TLS or of a restarted child (`TestCallThatIsCanceledDuringItsHandshakeIsNotForwarded`). It ignored the end of the wait until [V5-310](v5-310-call-forwarded-after-its-wait.md).
 
 `TestCanceledMCPCallIsNotForwarded` failed once on a loaded machine. It reused the request ID while the cancellation was still being recorded, which then rightly stopped the new call too. It now waits for the answer to the cancellation.
+
+**Another gap,** found the same way: the limits of the calls throttled their cancellations ([V5-403](v5-403-throttled-cancellation.md)).

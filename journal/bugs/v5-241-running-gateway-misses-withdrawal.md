@@ -13,3 +13,5 @@
 **Cost.** One round of two parallel searches before each claim. The gateway's added latency for HTTP was 81 ms at the median in one run, against 4 to 5 ms measured earlier on another machine. Writes are `unavailable` while the search fails, which after a start can depend on the archive. The refused retry can leave an unclaimed commit.
 
 **Not chosen.** The ledger could deny a claim that has not seen the last withdrawal, as it does for restrictions in an observed domain. That would save the search, but adds state to the snapshot.
+
+**A regression,** found by a model that tested the fix: a gateway that starts needs the archive ([V5-405](v5-405-new-gateway-needs-archive.md)).

@@ -13,3 +13,5 @@
 **Cost.** One more item beside a denial. The first still has all records.
 
 **Not chosen.** Dating the joined item at the query would renew a used approval wherever judges tolerate a denial. Moving the denials out of it would let a proposer omit them.
+
+**Gaps,** found by a model that tested the fix: a pending record waived a later denial ([V5-400](v5-400-pending-record-waives-denial.md)) and ended an approval ([V5-401](v5-401-pending-record-ends-approval.md), a regression), `revoked` withdrew nothing ([V5-402](v5-402-revoked-approval-withdraws-nothing.md)), and a retracted denial still blocks ([V5-404](v5-404-retracted-denial.md)).

@@ -1,0 +1,13 @@
+# V5-405: A gateway that starts can need the archive
+
+**Found by** a model that tested the fixes of the gateway and the attestor.
+
+**Symptom.** With unreadable object stores, the log committed and a running gateway forwarded. A gateway that started answered every write with `unavailable`, in 2 of 2 runs.
+
+**Cause.** A regression of [V5-241](v5-241-running-gateway-misses-withdrawal.md): the first search for withdrawals covered seven days.
+
+**Partial fix.** It now covers the longest execution window of any epoch and one minute, because a withdrawal matters only until its authorization's execute-by time (`TestNewInstanceDoesNotNeedTheArchiveBeforeTheExecutionWindow`).
+
+**Still open** if entries of that period have left the hot window, as in the tester's script. The archive may then hold the only record of a withdrawal. Undoing V5-241 would forward withdrawn calls, which is worse.
+
+**Test.** `TestNewInstanceDoesNotNeedTheArchiveWithinTheExecutionWindow` is expected to fail.
