@@ -23,7 +23,10 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-const firstCancellation = `{"jsonrpc":"2.0","method":"notifications/cancelled","params":{"requestId":1}}`
+// formatCancellation needs a session ID or a requestID that no other test uses, because the tests share a cluster and a caller.
+func formatCancellation(requestID int) string {
+	return fmt.Sprintf(`{"jsonrpc":"2.0","method":"notifications/cancelled","params":{"requestId":%d}}`, requestID)
+}
 
 func formatToolCall(requestID int, name string) string {
 	return fmt.Sprintf(`{"jsonrpc":"2.0","id":%d,"method":"tools/call","params":{"name":"write","arguments": { "name" : %q }}}`, requestID, name)
@@ -47,9 +50,10 @@ func (i *instance) sendMessage(connection context.Context, sessionID, body strin
 }
 
 func TestCanceledMCPCallIsNotForwarded(t *testing.T) {
-	for _, test := range []struct{ hasSession, isAtOtherInstance bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+	for index, test := range []struct{ hasSession, isAtOtherInstance bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			f := newMCPFixture(t, "")
+			canceledID := 1000 + index
 			var sessionID string
 			var receiver *instance
 			var sendsCancellation atomic.Bool
@@ -58,7 +62,7 @@ func TestCanceledMCPCallIsNotForwarded(t *testing.T) {
 				if sendsCancellation.Load() {
 					cancellation.Lock()
 					defer cancellation.Unlock()
-					requireEqual(t, receiver.sendMessage(t.Context(), sessionID, firstCancellation).Code, http.StatusAccepted)
+					requireEqual(t, receiver.sendMessage(t.Context(), sessionID, formatCancellation(canceledID)).Code, http.StatusAccepted)
 				}
 			}}, f.configureServer(f.remote.URL))
 			if receiver = gateway; test.isAtOtherInstance {
@@ -75,12 +79,12 @@ func TestCanceledMCPCallIsNotForwarded(t *testing.T) {
 				requireEqual(t, len(f.listForwarded()), expectedCount)
 			}
 			sendsCancellation.Store(true)
-			requireForwardCount(0, 1, "approved-1")
+			requireForwardCount(0, canceledID, "approved-1")
 			requireForwardCount(1, 2, "approved-2")
 			if !test.hasSession { // The request ID recurs.
-				requireForwardCount(1, 1, "approved-3")
+				requireForwardCount(1, canceledID, "approved-3")
 				sendsCancellation.Store(false)
-				requireForwardCount(2, 1, "approved-4")
+				requireForwardCount(2, canceledID, "approved-4")
 			}
 		})
 	}
@@ -94,12 +98,12 @@ func TestCancellationStopsOnlyItsCallOfABatch(t *testing.T) {
 			var receiver *instance
 			var canceled sync.Once
 			gateway := f.startFaultyInstance(&faultyCluster{editEvidence: func(*bundle.Bundle) {
-				canceled.Do(func() { receiver.sendMessage(t.Context(), "session", firstCancellation) })
+				canceled.Do(func() { receiver.sendMessage(t.Context(), f.prefix, formatCancellation(1)) })
 			}}, f.configureServer(f.remote.URL))
 			if receiver = gateway; isAtOtherInstance {
 				receiver = f.startFaultyInstance(&faultyCluster{}, f.configureServer(f.remote.URL))
 			}
-			gateway.sendMessage(t.Context(), "session", "["+formatToolCall(1, "approved-1")+","+formatToolCall(2, "approved-2")+"]")
+			gateway.sendMessage(t.Context(), f.prefix, "["+formatToolCall(1, "approved-1")+","+formatToolCall(2, "approved-2")+"]")
 			requireEqual(t, fmt.Sprint(f.listForwarded()), `[write {"name":"approved-2"} <nil>]`)
 		})
 	}
@@ -179,11 +183,11 @@ func TestCancellationIsRecordedBeyondTheLimitsOfCalls(t *testing.T) {
 		f.configureServer(f.remote.URL)(config)
 		config.Limits = Limits{CallsPerSecond: 0.001, ConcurrentCalls: 1}
 	})
-	receiver.sendMessage(t.Context(), "session", formatToolCall(3, "approved-3"))
-	requireText(t, receiver.sendMessage(t.Context(), "session", formatToolCall(4, "approved-4")).Body.String(), "throttled")
-	for _, requestID := range []string{"2", "1"} {
-		requireEqual(t, receiver.sendMessage(t.Context(), "session", strings.Replace(firstCancellation, "1", requestID, 1)).Code, http.StatusAccepted)
+	receiver.sendMessage(t.Context(), f.prefix, formatToolCall(3, "approved-3"))
+	requireText(t, receiver.sendMessage(t.Context(), f.prefix, formatToolCall(4, "approved-4")).Body.String(), "throttled")
+	for _, requestID := range []int{2, 1} {
+		requireEqual(t, receiver.sendMessage(t.Context(), f.prefix, formatCancellation(requestID)).Code, http.StatusAccepted)
 	}
-	f.startFaultyInstance(&faultyCluster{}, f.configureServer(f.remote.URL)).sendMessage(t.Context(), "session", formatToolCall(1, "approved-1"))
+	f.startFaultyInstance(&faultyCluster{}, f.configureServer(f.remote.URL)).sendMessage(t.Context(), f.prefix, formatToolCall(1, "approved-1"))
 	requireEqual(t, fmt.Sprint(f.listForwarded()), `[write {"name":"approved-3"} <nil>]`)
 }

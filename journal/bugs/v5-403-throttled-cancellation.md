@@ -13,3 +13,5 @@
 **Cost.** A caller can cause a burst of 1,024 logged cancellations at each instance by default. Beyond that it still gets 429.
 
 **Not chosen.** Without a limit, one caller could exhaust the gateway's share of the log. Queueing would let the write run before its cancellation.
+
+**A flaky test beside it.** Two parallel cases of `TestCanceledMCPCallIsNotForwarded` shared a cluster, a caller and a request ID without a session, so one could cancel the call of the other. Each case now has its own request ID.
