@@ -22,4 +22,4 @@ The check now follows the last handshake, also that of TLS or of a restarted chi
 
 `TestCanceledMCPCallIsNotForwarded` failed once on a loaded machine. It reused the request ID while the cancellation was still being recorded, which then rightly stopped the new call too. It now waits for the answer to the cancellation.
 
-**Another gap,** found the same way: the limits of the calls throttled their cancellations ([V5-403](v5-403-throttled-cancellation.md)).
+**Another gap,** found by a model that tested the fix: the limits of the calls throttled their cancellations ([V5-403](v5-403-throttled-cancellation.md)).
