@@ -38,12 +38,10 @@ func TestPausingSurvivorsOfAZoneLossCommitWithRationalesWithinThreeSeconds(t *te
 		if t.Logf("%+v", settled); settled.termCount > 1 || settled.maxCommitGap > 2*time.Second || settled.p99 > commitDeadline {
 			s.failf("result is %+v, expected at most 1 term, no gap above 2 s and 99%% of the commits within %v", settled, commitDeadline)
 		}
-		var violation error
-		if settled.timelyShare < 0.99 {
-			violation = fmt.Errorf("timelyShare is %.2f, expected at least 0.99", settled.timelyShare)
+		if settled.timelyShare < 0.99 { // V5-372 is open: at an earlier commit, this seed missed the target.
+			s.failf("timelyShare is %.2f, expected at least 0.99", settled.timelyShare)
 		}
 		s.checker.checkReplicas()
-		knownbug.ExpectFailure(t, "V5-372", violation, "timelyShare")
 	})
 }
 
