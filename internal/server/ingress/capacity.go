@@ -80,7 +80,7 @@ func (in *Ingress) AcquireTicket(client string, bundleBytes int64, timeout time.
 func (in *Ingress) reserveCapacity(admitted *admission) error {
 	client := getClient(admitted.attempt)
 	err := cmp.Or(in.checkCapacity(), in.config.BlockSpace.CheckClient(client),
-		in.monitor.diskBacklog.CheckDomain(string(admitted.attempt.GetPolicyDigest()), in.config.Store.GetWindowUsage().LimitBytes))
+		in.monitor.diskBacklog.CheckProposal(string(admitted.attempt.GetPolicyDigest()), client, in.config.Store.GetWindowUsage().LimitBytes))
 	switch {
 	case err != nil:
 	case admitted.Ticket == nil:

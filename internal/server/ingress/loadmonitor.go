@@ -175,7 +175,7 @@ func (m *loadMonitor) removePending(id signing.Digest) {
 
 func (m *loadMonitor) countPending(attempt pendingAttempt, change int) {
 	m.pendingBytes += int64(change * attempt.bundleBytes)
-	m.diskBacklog.AddBytes(string(attempt.GetPolicyDigest()), int64(change)*attempt.diskBytes)
+	m.diskBacklog.AddBytes(string(attempt.GetPolicyDigest()), getClient(attempt.Attempt), int64(change)*attempt.diskBytes)
 	m.controller.AddPending(getClient(attempt.Attempt), int64(attempt.bundleBytes), attempt.isOwn, change)
 }
 
