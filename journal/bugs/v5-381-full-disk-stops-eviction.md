@@ -29,4 +29,4 @@ Without the refusal, the clients' retries used up a reserve of 4 MiB within 1.5 
 ## What is left
 
 A validator evicts nothing while it catches up, or while too little is archived. If it uses up the reserve in that time, it stays down until the operator frees space. The other ingresses keep sending it shards.
-`scale/catch-up-fills-small-disk` is the expected failure. A check of the archive during the catch-up would fix that case, and was not tried. A quota that `statfs` does not report starts no early eviction.
+`scale/small-disk-fills-before-eviction` is the expected failure, with an outage of its object store. A catch-up filled the disk in one of five runs. A quota that `statfs` does not report starts no early eviction.
