@@ -5,14 +5,14 @@ The model that fixed [P1](p1-vote-precedes-its-rationale.md) found it by giving 
 | Test | Target | With rationales |
 |---|---|---|
 | `TestFaultyLeadersDelayDecisionsBriefly` | 225 ms to 1.5 s, by fault | 8 of 11 faults miss it, by up to 0.7 s |
-| `TestPausingSurvivorsOfAZoneLossEndNoTerm` | 99% within 3 s | 81%, with a p99 of 3.9 s |
+| `TestPausingSurvivorsOfAZoneLossEndNoTerm` | 99% within 3 s | 81%, with a p99 of 3.9 s. After unrelated changes of the timing, 100% and 2.7 s |
 | `TestSlowEvidenceBesideAWaivedLineageUsesMostOfTheLinks` | 50 decisions/s | 44 |
 
 `TestAdmissionFollowsALineageWithSlowLinks` also falls just below its 9.9 decisions/s then. The zone losses of `TestCommitsContinueWithoutAZone` and the bounds of 10 s pass.
 
 **Cause.** A vote waits for up to two bundles, and each needs several rounds, which these faults make slow. The shards probably also take a share of the slow links; that was not measured.
 
-**Expected failures.** `rationalelatency_test.go` repeats the three tests with rationales. Each also has a looser limit that must hold.
+**Expected failures.** `rationalelatency_test.go` repeats the three tests with rationales. Each has a looser limit that must hold. That of the pausing survivors requires the target instead, which its current run meets.
 
 ## Failed attempts and other options
 

@@ -8,7 +8,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
 )
 
-// These tests repeat three fault tests with a rationale on every vote. Each bounds the cost of the dispersal, and expects the original target to be missed.
+// These tests repeat three fault tests with a rationale on every vote. Each bounds the cost of the dispersal, and two expect the original target to be missed.
 
 func TestFaultyLeadersDelayDecisionsWithRationalesBriefly(t *testing.T) {
 	const maxAddedLatency = 750 * time.Millisecond
