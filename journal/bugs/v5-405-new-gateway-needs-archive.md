@@ -7,6 +7,7 @@
 **Cause.** A regression of [V5-241](v5-241-running-gateway-misses-withdrawal.md): the first search for withdrawals covered seven days.
 
 **Partial fix.** It now covers the longest execution window of any epoch and one minute, because a withdrawal matters only until its authorization's execute-by time (`TestNewInstanceDoesNotNeedTheArchiveBeforeTheExecutionWindow`).
+The tester's script passed once with a build whose default window was 10 s, after a pause of 80 s.
 
 **Still open** if entries of that period have left the hot window, as in the tester's script. The archive may then hold the only record of a withdrawal. Undoing V5-241 would forward withdrawn calls, which is worse.
 

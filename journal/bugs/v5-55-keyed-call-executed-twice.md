@@ -22,7 +22,7 @@ Its instances are in one process: a kill fails all later requests of one to the 
 - Reading the previous claim before the next proposal was not tried, because it races with a late approval.
 
 **A regression,** found by a model that tested the fix. The ledger's table can outlast the entries that it names. Once retention had deleted a result, each equal request was `unavailable`, and a Kubernetes user has no key to change.
-If more than f validators report that deletion, a call without a key now follows the entry unread, and one with a key is `unknown` (`TestCallWithoutAKeyRecursAfterRetentionHasDeletedItsResult`).
+If more than f validators report that deletion, a call without a key now follows the entry unread, and one with a key is `unknown` (`TestAdmissionRecursAfterRetentionHasDeletedItsResult` and `TestCallNeedsANewKeyAfterRetentionHasDeletedItsResult`). Since L10, a keyless MCP call also needs a new key.
 The first repair passed that test but not the script: it still read with `WaitByIndex`, which waits for a deleted entry until its deadline.
 [V5-240](v5-240-deleted-grant-cannot-be-closed.md) is the same fault for an open claim.
 
