@@ -7,6 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/terraform"
 )
 
 func TestRestrictionOfABucketDoesNotCoverAResourceOfAnotherProviderWithASecret(t *testing.T) {
@@ -72,4 +73,95 @@ func TestOldNameThatASensitiveKeySelectedIsNotLogged(t *testing.T) {
 		violation = errors.New("the log has the selected name")
 	}
 	knownbug.ExpectFailure(t, "L17", violation, "selected name")
+}
+
+// checkTextIsNotLogged returns an error if the log would contain text.
+func checkTextIsNotLogged(plan *terraform.Plan, text string) error {
+	if strings.Contains(formatLoggedText(plan), text) {
+		return errors.New("the log contains " + text)
+	}
+	return nil
+}
+
+// The template has name: ${regex("^alpha", sensitive(file("tenant.txt")))}. A saved plan contains neither file.
+func TestFallbackOfATemplateThatFailsOnASecretIsNotLogged(t *testing.T) {
+	checkArgument := func(argument string) error {
+		source := `resource "aws_sns_topic" "a" { name = try(` + argument + `, "not-alpha") }`
+		return checkTextIsNotLogged(readSavedPlan(t, formatCreation("aws_sns_topic", `"name":"not-alpha"`, ""), source), "not-alpha")
+	}
+	require.NoError(t, checkArgument(`regex("^alpha", sensitive(file("tenant.txt")))`))
+	knownbug.ExpectFailure(t, "V5-420", checkArgument(`yamldecode(templatefile("settings.yaml", {})).name`), "the log contains not-alpha")
+}
+
+// The removed block had name = strrev(data.aws_iam_role.a[0].description), and that description is an unmarked copy of var.a.
+func TestEncodedCopyFromADataSourceWithoutValuesIsNotLogged(t *testing.T) {
+	const (
+		identity      = `"mode":"data","type":"aws_iam_role","provider_name":"registry.terraform.io/hashicorp/aws"`
+		instance      = `{"address":"data.aws_iam_role.a[0]",` + identity
+		previousState = `{"resources":[{"mode":"data","type":"aws_iam_role","name":"a","instances":[{}]}]}`
+		dependent     = `{"address":"aws_sns_topic.a","depends_on":["data.aws_iam_role.a"]}`
+	)
+	deletion := formatResource("aws_sns_topic.a", "delete", `"name":"tcartnoc"`, "")
+	checkPlan := func(t *testing.T, instanceCount, changes, stateResources, previousState string) error {
+		text := addMembers(formatResources(changes), `"prior_state":{"values":{"root_module":{"resources":[`+stateResources+`]}}}`)
+		text = strings.Replace(addSensitiveVariable(text, "contract"), `"root_module":{"variables"`,
+			`"root_module":{"resources":[{"address":"data.aws_iam_role.a",`+identity+`}],"variables"`, 1)
+		archive := createArchive(t, text, map[string]string{
+			"tfconfig/m-/main.tf": "data \"aws_iam_role\" \"a\" {\ncount = " + instanceCount + "\nname = \"ci\"\n}", "tfstate-prev": previousState,
+		})
+		return checkTextIsNotLogged(require.Value(archive.ReadPlan(t.Context())), "tcartnoc")
+	}
+	require.NoError(t, checkPlan(t, "1", deletion, dependent+","+instance+`,"values":{"description":"contract"}}`, previousState))
+	t.Run("postponed", func(t *testing.T) {
+		changes := deletion + "," + instance + `,"change":{"actions":["read"],"after":{}}}`
+		knownbug.ExpectFailure(t, "V5-421", checkPlan(t, "1", changes, dependent, previousState), "the log contains tcartnoc")
+	})
+	t.Run("disabled in an earlier run", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "V5-421", checkPlan(t, "0", deletion, dependent, "{}"), "the log contains tcartnoc")
+	})
+}
+
+func TestSelectedValueIsNotLoggedThroughTagsAll(t *testing.T) {
+	checkAttribute := func(attribute string) error {
+		text := addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"pool-two"`, ""), "tenant-bravo")
+		return checkTextIsNotLogged(readSavedPlan(t, text, `resource "aws_sqs_queue" "a" { tags = { pool = local.names[var.a] } }
+			resource "aws_sns_topic" "a" { name = aws_sqs_queue.a.`+attribute+`.pool }`), "pool-two")
+	}
+	require.NoError(t, checkAttribute("tags"))
+	knownbug.ExpectFailure(t, "V5-422", checkAttribute("tags_all"), "the log contains pool-two")
+}
+
+func TestSelectedRegionOfAProviderIsNotLogged(t *testing.T) {
+	checkSource := func(source string) error {
+		text := addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"alerts","region":"ap-south-1"`, ""), "tenant-bravo")
+		return checkTextIsNotLogged(readSavedPlan(t, text, source), "ap-south-1")
+	}
+	require.NoError(t, checkSource(`resource "aws_sns_topic" "a" { region = local.regions[var.a] }`))
+	knownbug.ExpectFailure(t, "V5-422", checkSource(`provider "aws" { region = local.regions[var.a] }
+		resource "aws_sns_topic" "a" { name = "alerts" }`), "the log contains ap-south-1")
+}
+
+func TestAbsenceOfAMemberInADecodedSecretIsNotLogged(t *testing.T) {
+	checkObject := func(object string) error {
+		text := addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"lacks-alpha"`, ""), `{\"bravo\":\"k7qz2m9xw4vb\"}`)
+		return checkTextIsNotLogged(readSavedPlan(t, text, `locals { contracts = jsondecode(var.a) }
+			resource "aws_sns_topic" "a" { name = can(`+object+`.alpha) ? "has-alpha" : "lacks-alpha" }`), "lacks-alpha")
+	}
+	require.NoError(t, checkObject("jsondecode(var.a)"))
+	knownbug.ExpectFailure(t, "V5-423", checkObject("local.contracts"), "the log contains lacks-alpha")
+}
+
+func TestSplatOfAPublicAttributeDoesNotDependOnOtherArguments(t *testing.T) {
+	checkName := func(expression string) error {
+		text := addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"web"`, ""), `{\"token\":\"k7qz2m9xw4vb\"}`)
+		_, err := readSavedPlan(t, text, `resource "aws_launch_template" "a" {
+				count     = 1
+				name      = "web"
+				user_data = base64encode(try(jsondecode(var.a).token, ""))
+			}
+			resource "aws_sns_topic" "a" { name = `+expression+` }`).ListChanges(nil)
+		return err
+	}
+	require.NoError(t, checkName("aws_launch_template.a[0].name"))
+	knownbug.ExpectFailure(t, "V5-424", checkName("one(aws_launch_template.a[*].name)"), "can depend on var.a")
 }

@@ -328,6 +328,11 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-361](v4-17-rewording.md#v5-361) | Open | valid variants of one resource are decided three at a time |
 | [V5-362](v5-360-favorable-evidence-blocks-others.md#v5-362) | Open | a favorable attested note beyond the attempt limit outdates older evidence of its change |
 | [V5-410](v5-410-probe-blocks-test-of-socket.md) | Closed | a test hung if a probe overtook its case |
+| [V5-420](v5-420-remaining-copies-and-selectors.md#v5-420) | Open | a fallback of `try` shows that a template has failed on a secret |
+| [V5-421](v5-420-remaining-copies-and-selectors.md#v5-421) | Open | an encoded copy from a postponed or disabled data source is logged |
+| [V5-422](v5-420-remaining-copies-and-selectors.md#v5-422) | Open | a selected value is logged through `tags_all` or a provider's region |
+| [V5-423](v5-420-remaining-copies-and-selectors.md#v5-423) | Open | `can` shows whether a decoded secret has a member |
+| [V5-424](v5-420-remaining-copies-and-selectors.md#v5-424) | Open | a splat of a public attribute is refused because of another argument |
 
 ## The open bugs of release 0.3
 

@@ -32,4 +32,4 @@ Such an absent source now counts as a copy for that object, except a data source
   Such a block now counts if its references lead to a sensitive value, or if the saved plan's previous state has an instance and the plan reads none. With the JSON alone, it counts if the plan has a sensitive value (`TestDataSourceWithoutValuesCountsOnlyIfItCanHaveReturnedACopy`).
 
 **Also open.** That tester saw the deletion of a name that a sensitive key had selected (V5-301) log the name. The index leaves with the block, so the plan equals that of a public name beside any sensitive variable. The expected failure is `TestOldNameThatASensitiveKeySelectedIsNotLogged`.
-By reasoning, an encoded copy from a data source with public arguments is missed too if that source is postponed, or was disabled in an earlier run.
+An encoded copy from a data source with public arguments is missed too if that source is postponed, or was disabled in an earlier run ([V5-421](v5-420-remaining-copies-and-selectors.md#v5-421)).
