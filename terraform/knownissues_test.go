@@ -165,3 +165,78 @@ func TestSplatOfAPublicAttributeDoesNotDependOnOtherArguments(t *testing.T) {
 	require.NoError(t, checkName("aws_launch_template.a[0].name"))
 	knownbug.ExpectFailure(t, "V5-424", checkName("one(aws_launch_template.a[*].name)"), "can depend on var.a")
 }
+
+// The removed block had name = data.TYPE.a.name, and that data source had a sensitive argument.
+func TestOldNameFromARemovedServicePrincipalIsNotLogged(t *testing.T) {
+	checkSourceType := func(sourceType string) error {
+		text := addMembers(formatResources(formatResource("aws_sns_topic.a", "delete", `"name":"contract"`, "")),
+			`"prior_state":{"values":{"root_module":{"resources":[{"address":"aws_sns_topic.a","depends_on":["data.`+sourceType+`.a"]}]}}}`)
+		return checkTextIsNotLogged(readSavedPlan(t, text, ""), "contract")
+	}
+	require.NoError(t, checkSourceType("aws_sqs_queue"))
+	knownbug.ExpectFailure(t, "V5-421", checkSourceType("aws_service_principal"), "the log contains contract")
+}
+
+func TestRegionThatAProviderComputesFromASecretIsNotLogged(t *testing.T) {
+	checkSecret := func(secret string) error {
+		text := addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"alerts","region":"ca-central-1"`, ""), secret)
+		text = strings.Replace(text, `"root_module":{`, `"root_module":{"resources":[{"address":"aws_sns_topic.a"}],`, 1)
+		return checkTextIsNotLogged(readSavedPlan(t, text, `provider "aws" { region = trimsuffix(var.a, "a") }
+			resource "aws_sns_topic" "a" { name = "alerts" }`), "ca-central-1")
+	}
+	require.NoError(t, checkSecret("ca-central-1"))
+	knownbug.ExpectFailure(t, "V5-422", checkSecret("ca-central-1a"), "the log contains ca-central-1")
+}
+
+func TestSearchForSelectorsDoesNotDependOnTheNameOfAModule(t *testing.T) {
+	for name, child := range map[string]string{
+		"data": `variable "settings" { sensitive = true }
+			resource "aws_launch_template" "a" { user_data = try(jsondecode(var.settings).token, "") }
+			output "name" { value = aws_launch_template.a.name }`,
+		"ephemeral": `variable "stage" {}
+			output "name" { value = local.names[var.stage] }`,
+	} {
+		checkModuleName := func(t *testing.T, name string) error {
+			source := `module "` + name + `" { source = "./child" }
+				resource "aws_sns_topic" "a" { name = module.` + name + `.name }`
+			_, err := readSavedPlan(t, formatCreation("aws_sns_topic", `"name":"web"`, ""), source, "m-"+name+"/main.tf", child).ListChanges(nil)
+			return err
+		}
+		t.Run(name, func(t *testing.T) {
+			require.NoError(t, checkModuleName(t, "storage"))
+			knownbug.ExpectFailure(t, "V5-424", checkModuleName(t, name), "can depend on module."+name)
+		})
+	}
+}
+
+// The log has only a digest of an sts:ExternalId.
+func TestSelectorInAnExternalIDIsNotRefused(t *testing.T) {
+	checkValue := func(expression string) error {
+		text := addSensitiveVariable(formatCreation("aws_iam_role", `"name":"vendor","assume_role_policy":"{\"Statement\":[]}"`, ""), "k7qz2m9xw4vb")
+		_, err := readSavedPlan(t, text, `data "aws_iam_policy_document" "a" {
+				statement {
+					condition {
+						variable = "sts:ExternalId"
+						values   = [`+expression+`]
+					}
+				}
+			}
+			resource "aws_iam_role" "a" { assume_role_policy = data.aws_iam_policy_document.a.json }`).ListChanges(nil)
+		return err
+	}
+	require.NoError(t, checkValue("jsondecode(var.a).token"))
+	knownbug.ExpectFailure(t, "V5-424", checkValue(`try(jsondecode(var.a).token, "")`), "can depend on var.a")
+}
+
+func TestRemoteStateThatNeverHadAnInstanceIsNoSecret(t *testing.T) {
+	checkSourceType := func(sourceType string) error {
+		text := addMembers(formatResources(formatResource(`aws_sns_topic.a["billing"]`, "delete", `"name":"billing"`, "")),
+			`"prior_state":{"values":{"root_module":{"resources":[{"address":"aws_sns_topic.a[\"billing\"]","depends_on":["data.`+sourceType+`.a"]}]}}},
+			"configuration":{"root_module":{"resources":[{"address":"data.`+sourceType+`.a","mode":"data","type":"`+sourceType+`"}]}}`)
+		archive := createArchive(t, text, map[string]string{"tfconfig/m-/main.tf": `data "` + sourceType + `" "a" { count = 0 }`, "tfstate-prev": "{}"})
+		_, err := require.Value(archive.ReadPlan(t.Context())).ListChanges(nil)
+		return err
+	}
+	require.NoError(t, checkSourceType("aws_vpc"))
+	knownbug.ExpectFailure(t, "V5-424", checkSourceType("terraform_remote_state"), "can derive from data.terraform_remote_state.a.outputs")
+}

@@ -332,7 +332,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-421](v5-420-remaining-copies-and-selectors.md#v5-421) | Open | an encoded copy from a postponed or disabled data source is logged |
 | [V5-422](v5-420-remaining-copies-and-selectors.md#v5-422) | Open | a selected value is logged through `tags_all` or a provider's region |
 | [V5-423](v5-420-remaining-copies-and-selectors.md#v5-423) | Open | `can` shows whether a decoded secret has a member |
-| [V5-424](v5-420-remaining-copies-and-selectors.md#v5-424) | Open | a splat of a public attribute is refused because of another argument |
+| [V5-424](v5-420-remaining-copies-and-selectors.md#v5-424) | Open | a splat, a module name, a policy document or a disabled remote state gets a plan refused |
 
 ## The open bugs of release 0.3
 

@@ -21,4 +21,4 @@ The JSON alone lacks local values. If it has a sensitive value, an argument that
 - `try(yamldecode(templatefile(...)), {})` was an error without any secret, because a template can call `sensitive` itself. If the argument of `try` or `can` only decodes a template, only the template's arguments count now. A provider's function counts only through its arguments (`TestTryOfADecodedTemplateIsRefusedOnlyWithASensitiveArgument`).
   Exempting templates everywhere would reopen the leak for a key that a template marks. So an index or another computed argument that uses a template's result still needs `templatefile()` in `declog_public`. A fallback can reveal that a template has failed on a secret that it reads itself ([V5-420](v5-420-remaining-copies-and-selectors.md#v5-420)).
 
-The deletion of a selected name is a part of [L17](l17-old-name-from-secret.md). Two other leaks and a wrong refusal are open as [V5-422 to V5-424](v5-420-remaining-copies-and-selectors.md#v5-422).
+The deletion of a selected name is a part of [L17](l17-old-name-from-secret.md). Other leaks and wrong refusals are open as [V5-422 to V5-424](v5-420-remaining-copies-and-selectors.md#v5-422).
