@@ -25,7 +25,7 @@ func init() {
 		},
 		mutant{
 			"a sample counts its near-duplicates",
-			[]patch{{"internal/operator/collection/samplevotes.go", "text = append(text, rows...)", "if isDistinct {\ntext = append(text, rows...)\n}"}},
+			[]patch{{"internal/operator/collection/samplevotes.go", "text = append(text, rows...)", "if sampled.isDistinct {\ntext = append(text, rows...)\n}"}},
 			collectionPackage, "TestSampleBoundsTheErrorRateOfTrafficWithCopiesAndRedactions", "at an error rate of 0.06",
 		},
 		mutant{

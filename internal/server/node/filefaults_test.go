@@ -29,10 +29,13 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/simnode"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/offline"
 	"github.com/pilgrim-cloud/declog/internal/store/safety"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 const damagedValidator = 3
@@ -109,9 +112,25 @@ func startStoppableNode(t *testing.T, config node.Config, files vfs.FS) (stopNod
 	}
 }
 
+// readArchivedBundle uses t+1 object stores, so that it needs the shard in that of the damaged validator.
+func readArchivedBundle(t *testing.T, deployment *devnet.Deployment, files vfs.FS, index uint64) error {
+	var buckets []archive.Bucket
+	for validator, fileSystem := range map[int]vfs.FS{0: vfs.Default, damagedValidator: files} {
+		config := require.Value(node.ReadConfig(deployment.GetNodeConfigPath(validator)))
+		buckets = append(buckets, require.Value(config.OpenBucket(t.Context(), fileSystem)))
+	}
+	opened, err := offline.Open(verify.New(deployment.Log), buckets, func(int, error) {})
+	if err == nil {
+		_, err = offline.Read(opened, func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(index) })
+	}
+	return err
+}
+
 // requireConfirmedData requires that a stopped validator has its safety file, the history up to its snapshot, and its shard of each entry.
-func requireConfirmedData(t *testing.T, log *genesis.Log, config node.Config, files vfs.FS, entries []*pb.Entry) {
+// That of a sealed entry is repaired only in the object store.
+func requireConfirmedData(t *testing.T, deployment *devnet.Deployment, config node.Config, files vfs.FS, entries []*pb.Entry) {
 	t.Helper()
+	log := deployment.Log
 	name := log.Validators[damagedValidator].GetName()
 	_, err := safety.Read(config.LocateSafetyFile(files, log.ID, name))
 	require.NoError(t, err)
@@ -123,6 +142,9 @@ func requireConfirmedData(t *testing.T, log *genesis.Log, config node.Config, fi
 	}
 	for _, entry := range entries {
 		_, err := store.GetShard(signing.Digest(entry.GetDecision().GetEncoding().GetShardRoot()))
+		if err != nil {
+			err = readArchivedBundle(t, deployment, files, entry.GetIndex())
+		}
 		if err == nil && entry.GetIndex() < store.GetLogSize() {
 			_, err = store.GetEntries(entry.GetIndex(), 1, 0)
 		}
@@ -186,7 +208,7 @@ func TestEachKindOfFileSurvivesEachFault(t *testing.T) {
 				scrubs.waitForScrub(t)
 				commitAndRepair()
 				stopNode()
-				requireConfirmedData(t, deployment.Log, config, files, entries)
+				requireConfirmedData(t, deployment, config, files, entries)
 				stopNode = startStoppableNode(t, config, countedFiles)
 				commitAndRepair()
 			}
