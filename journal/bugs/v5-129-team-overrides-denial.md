@@ -28,3 +28,5 @@ Failing closed in the ledger would end all approvals by teams for 90 days in eve
 A complete fix needs the old denials in the state, by the reports of more than `f` validators. It was not built.
 
 **A failed attempt.** We let `review` and `resolve --team` search the log for the operators' denials. A reviewer's key may not search, so no team could approve anything, and we removed it.
+
+**A wildcard in the denial** bound nothing, as a second tester showed: operators denied `item/a/*`, and a team approved `item/a/orders`. Such a denial now covers the wildcard's directory (`TestDeniedWildcardBindsTheNamesInItsDirectory`).

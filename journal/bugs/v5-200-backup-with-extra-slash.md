@@ -21,3 +21,6 @@ All four failed for one reason: CEL cannot extract a substring, so a pattern can
 **A test that the fourth attempt exposed.** It gave the simulator another run, and `TestIngressBypassesPanelsOfValidatorsThatNeverEndorse` failed with 142 ms against a limit of 128 ms. It compared the maxima of two samples of 20, and with another seed commits take 142 ms after the faults have ended too. It now bounds the blocks of every commit, and the 90th percentile of the time.
 
 **A wrong guess.** We avoided a new function because it changes which votes are valid. But version 5 changes that anyway, no earlier policy can name the function, and the JavaScript verifier evaluates no predicates.
+
+**Open.** A model that tested `mayContain` found eight more pairs that commit: a user before `HOST:/PATH`, `mongodb+srv` and `jdbc:` URLs, a drive letter, `/dbfs` as a `file` URL, a self link of Google Cloud Storage, and an Azure account's resource ID. All need an attestor that names one store in two notations.
+`TestBackupInsideTheResourceIsFoundUnderEachNotation` is the expected failure. No fix was tried yet. Each list of notations has had gaps, so the next attempt should refuse every pair with a notation that it does not know.

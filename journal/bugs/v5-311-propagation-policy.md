@@ -12,4 +12,4 @@
 
 **Cost.** An escalated deletion from before the upgrade escalates again if it sets a policy.
 
-**A wrong guess.** The lead said that the policy was no part of the change. The digest did cover it, so one approval never passed another policy.
+**A wrong guess.** The tester suspected that the policy was no part of the change. The digest did cover it, so one approval never passed another policy.

@@ -12,7 +12,7 @@ The check is complete with more than `2f` answers, or more than `f` that cite no
 
 **Test.** `TestOnlyContraryItemsBeyondTheLimitOutdateOlderEvidence`, and `TestRejectionCitesEveryObligationThatAttestedRecordsContradict` for the validator's vote.
 
-**Cost.** Such an escalation takes one more round of ballots, and every validator reads its bundle. An objection that only a judge can read in an item of an obligation, such as a remark in a valid approval, is no longer recorded.
+**Cost.** Such an escalation takes one more round of ballots, and every validator reads its bundle.
 
 **Rejected designs.**
 
@@ -24,3 +24,9 @@ The check is complete with more than `2f` answers, or more than `f` that cite no
 
 Open. An item that is attested for no obligation, such as a note, can be a hold that only a judge can read. It is still recorded, so a favorable one outdates the older evidence of the same change, though of no other. `TestFavorableNoteBeyondTheLimitBlocksNoAuthorization` is the expected failure.
 Ignoring it would be a wrong pass, and asking the judges would give draws beyond the limit.
+
+## A wrong pass that the fix caused
+
+A model that tested it attested a status that meets the predicate, but reports a hold in a remark. Within the limit, the judges refuse that and older evidence is withdrawn. Beyond it, the check discarded the item, and a deletion on older evidence passed the gate.
+Items are now discarded only if no judge would have seen them: the bundle lacks an obligation's attested item, or more than `f` validators reject it (`TestItemThatOnlyAJudgeCouldFindContraryOutdatesOlderEvidenceBeyondTheLimit`).
+So V5-362 also covers the favorable items of a bundle that has an item for each obligation, including one that is dated ahead. A vote that states whether all obligations are met would narrow that, and was not built.

@@ -223,3 +223,22 @@ func TestOnlyContraryItemsBeyondTheLimitOutdateOlderEvidence(t *testing.T) {
 		})
 	}
 }
+
+// Only a judge can read a remark in an item that meets its obligation.
+func TestItemThatOnlyAJudgeCouldFindContraryOutdatesOlderEvidenceBeyondTheLimit(t *testing.T) {
+	h := startHarness(t, genesistest.New(16, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
+		source.GetConfiguration().GetPolicies()[1].Obligations[0] = &pb.Obligation{Name: "no_hold", ItemKind: "approval", Attestors: []string{"approval-service"}, Predicate: "value.ok"}
+	}))
+	const limited, otherSpelling = "arn:aws:rds:eu-west-1:1:db:orders", "arn:aws:rds:eu-west-1:1:db/orders"
+	older := h.attestItem(otherSpelling)
+	h.useUpAttempts(limited)
+	var items []*pb.Item
+	for _, obligation := range h.Log.Configuration.GetPolicies()[1].GetObligations() {
+		if item := h.attestItem(limited); len(obligation.GetAttestors()) > 0 {
+			item.Kind, item.Attestation.Attestor = obligation.GetItemKind(), obligation.GetAttestors()[0]
+			items = append(items, item)
+		}
+	}
+	h.decideWithEvidence(escalated, newAbstention(noObjectionReason), limited, items...)
+	h.requireClaim(evidenceTooOld, proposerName, h.commitWithEvidence(otherSpelling, older))
+}

@@ -26,7 +26,7 @@ func hashDenial(change *pb.Change, resourceKey conflictKey) signing.Digest {
 }
 
 // listDenialKeys returns the keys under which a denial of change is recorded, and those under which an approval of it meets one.
-// The ledger has no names, so a resource with a wildcard meets each denial in the directory that precedes the wildcard.
+// The ledger has no names, so a resource with a wildcard, denied or approved, stands for the whole directory that precedes the wildcard.
 func listDenialKeys(change *pb.Change, r *rules.Rules) (recorded, searched []signing.Digest) {
 	recordedKeys, searchedKeys := listResourceKeys(change.GetResource(), r)
 	for _, key := range recordedKeys {
@@ -38,12 +38,16 @@ func listDenialKeys(change *pb.Change, r *rules.Rules) (recorded, searched []sig
 	hashDirectory := func(directory string) signing.Digest {
 		return signing.Hash("denied-directory", []byte(change.GetAction()), []byte(directory))
 	}
+	hashWildcard := func(directory string) signing.Digest {
+		return signing.Hash("denied-wildcard", []byte(change.GetAction()), []byte(directory))
+	}
 	name := bundle.ListSpellings(change.GetResource()).Normalized
 	for _, directory := range bundle.AppendAncestors([]string{"", name}, name) {
-		recorded = append(recorded, hashDirectory(directory))
+		recorded, searched = append(recorded, hashDirectory(directory)), append(searched, hashWildcard(directory))
 	}
 	if offset := strings.IndexAny(name, bundle.Wildcards); offset >= 0 {
-		searched = append(searched, hashDirectory(name[:max(strings.LastIndexByte(name[:offset], '/'), 0)]))
+		directory := name[:max(strings.LastIndexByte(name[:offset], '/'), 0)]
+		recorded, searched = append(recorded, hashWildcard(directory)), append(searched, hashDirectory(directory))
 	}
 	return recorded, searched
 }

@@ -413,3 +413,9 @@ func TestEscalationThatOmitsACitedItemSaysSo(t *testing.T) {
 		requireEqual(t, "reason", h.decideWithItems(genesistest.ClientName, test.items, splitVotes...).GetEscalationReason(), test.expected)
 	}
 }
+
+func TestDeniedWildcardBindsTheNamesInItsDirectory(t *testing.T) {
+	for resource, isBound := range map[string]bool{"pay/eu/b": true, "pay/eu/orders/1": true, "pay/eu/c/*": true, "pay/*": true, "pay/us/b": false} {
+		requireEqual(t, "IsBoundByDenial of "+resource, IsBoundByDenial(&pb.Change{Resource: resource}, &pb.Change{Resource: "pay/eu/*"}), isBound)
+	}
+}

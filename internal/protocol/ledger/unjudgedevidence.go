@@ -56,16 +56,24 @@ func (l *Ledger) isCitedByRejecters(p *proposal, itemNumber uint32) bool {
 	return citers.Count() > l.log.ByzantineCount
 }
 
+// mayReachJudges is false only if the evidence misses an obligation, so that validators would have rejected it without their judges.
+func (l *Ledger) mayReachJudges(p *proposal, items []itemSummary) bool {
+	lacksItem := func(obligation *pb.Obligation) bool {
+		return len(obligation.GetAttestors()) > 0 && !slices.ContainsFunc(items, func(item itemSummary) bool { return item.isAttestedFor(obligation) })
+	}
+	return p.votes.rejectedBy.Count() <= l.log.ByzantineCount && !slices.ContainsFunc(p.domain.Policy.Source.GetObligations(), lacksItem)
+}
+
 func getUnjudgedKey(refusalKey conflictKey) conflictKey {
 	refusalKey[3] ^= 1
 	return refusalKey
 }
 
 // trackUnjudgedEvidence follows the entry at entryIndex of p, which escalated for the attempt limit without a judge.
-// Without a complete objection check, every item counts.
+// Every item counts without a complete objection check, and if judges might have read an objection in it.
 func (l *Ledger) trackUnjudgedEvidence(p *proposal, entryIndex uint64) {
 	items := slices.Collect(listItemSummaries(p.available.Header.GetEvidenceSummary(), maxKeyValue))
-	if p.hasObjectionCheck() && l.isObjectionCheckComplete(p) {
+	if p.hasObjectionCheck() && l.isObjectionCheckComplete(p) && !l.mayReachJudges(p, items) {
 		items = slices.DeleteFunc(items, func(item itemSummary) bool { return p.isCheckableItem(item) && !l.isCitedByRejecters(p, item.number) })
 	}
 	timesMs := l.listPossibleObjections(p, slices.Values(items))
