@@ -1,6 +1,6 @@
 # V5-381: a full disk stops eviction
 
-Found by a model that tested the fix of [V5-113](v5-113-backlog-fills-disk.md). Partly fixed.
+Found by a model that tested the fix of [V5-113](v5-113-backlog-fills-disk.md). Open: two fixes lost data, and were removed.
 
 ## How it showed
 
@@ -10,9 +10,9 @@ Four validators with disks smaller than their hot window filled them, and three 
 
 Eviction needs an open store and a validator that has checked the archive. A full disk prevents both. The first fix deleted without that check, [lost entries](v5-380-full-disk-deletes-last-copy.md), and was removed.
 
-## Fix
+## The second fix
 
-All of it is in `storage/diskspace.go`, and begins when the first partition is closed.
+It is commit 7f3bb479, and began when the first partition is closed.
 
 - With less than an eighth of the window free, ordinary eviction starts early. Its other conditions are unchanged.
 - A reserve file without data is deleted after `ENOSPC`, so that the store opens. It is created again once an eighth is free.
@@ -22,11 +22,16 @@ All of it is in `storage/diskspace.go`, and begins when the first partition is c
 
 **Cost.** The reserve takes a 16th of the window, at most 256 MiB. A validator that is short of space keeps less history on its disk.
 
-## A failed attempt
+## A variant of it
 
 Without the refusal, the clients' retries used up a reserve of 4 MiB within 1.5 s of the restart, before the archive was checked. In three runs, one or more validators stayed down.
 
+## Why it was removed
+
+A model that tested it deleted the objects of some segments from all stores, and then let another file nearly fill each disk. All validators evicted those segments from their half-full windows, in 5 of 5 runs. Without early eviction, they rebuilt them from the windows.
+The check of the archive probes only the oldest and the newest object, and a segment that is known to be missing still counted as archived until the peers' next reports. Ordinary eviction relies on the same check, but only once the window is 3/4 full.
+
 ## What is left
 
-A validator evicts nothing while it catches up, or while too little is archived. If it uses up the reserve in that time, it stays down until the operator frees space. The other ingresses keep sending it shards.
-`scale/small-disk-fills-before-eviction` is the expected failure, with an outage of its object store. A catch-up filled the disk in one of five runs. A quota that `statfs` does not report starts no early eviction.
+A validator with a full disk stays down until the operator frees space. `scale/small-disk-fills-before-eviction` is the expected failure.
+A third attempt should read the trailers of a partition's objects just before it evicts the partition, which would also protect ordinary eviction.

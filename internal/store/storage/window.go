@@ -200,8 +200,6 @@ type WindowUsage struct {
 	UnsealedBytes uint64
 	// IsFull means that the data which cannot be deleted yet leaves no room for new proposals.
 	IsFull bool
-	// IsDiskNearlyFull means that the disk has less free space than a reserve file takes. Eviction needs that rest.
-	IsDiskNearlyFull bool
 	// KeepsIrreplaceable means that only SetIrreplaceableHeight prevents the next eviction. No other validator's window fills then.
 	KeepsIrreplaceable bool
 	// ReserveBytes is what claims may still add. It leaves room for the blocks of an idle log.
@@ -232,14 +230,13 @@ func (s *Store) GetWindowUsage() WindowUsage {
 		usage.KeepsIrreplaceable = s.isSealed(*oldest.End) && !s.isArchived(oldest) && s.isIrreplaceable(trimmedCount)
 	}
 	usage.KeepsIrreplaceable = usage.KeepsIrreplaceable || s.awaitsBucket
-	usage.IsDiskNearlyFull = s.isDiskNearlyFull
 	usage.UnsealedBytes = s.getUnsealedBytes(usage.PinnedBytes)
 	usage.ReserveBytes = s.hotBytes - min(usage.PinnedBytes, s.hotBytes)
 	if maxBytes := s.hotBytes + s.hotBytes/(2*partitionsPerWindow); s.isEvictionSuspended {
 		usage.ReserveBytes = min(usage.ReserveBytes, maxBytes-min(usage.UsedBytes, maxBytes))
 	}
 	end := partitions[pinned].End
-	usage.NeedsSeal = usage.IsFull && pinned == len(partitions)-1 || (usage.IsFull || s.isDiskNearlyFull || s.exceedsWindow(pinned, sealThreshold)) && end != nil && !s.isSealed(*end)
+	usage.NeedsSeal = usage.IsFull && pinned == len(partitions)-1 || (usage.IsFull || s.exceedsWindow(pinned, sealThreshold)) && end != nil && !s.isSealed(*end)
 	// A partition ends only with a manifest, which needs a first snapshot. It would otherwise grow until it pins the whole window.
 	usage.NeedsSeal = usage.NeedsSeal || s.storedBytes-partitions[len(partitions)-1].FirstByte > s.hotBytes/partitionsPerWindow*3/2
 	// Archived data also stays until a snapshot covers it, and the interval of snapshots is not bounded in bytes.
@@ -300,8 +297,7 @@ func (s *Store) isTrimDue() bool {
 		return false
 	}
 	isReplaceable := s.isSealed(*oldest.End) && !s.isIrreplaceable(position)
-	needsSpace := s.exceedsWindow(position, evictionThreshold) || s.getUsedBytes(position) > s.diskLimitBytes
-	return s.isArchived(oldest) && needsSpace || isReplaceable && s.exceedsWindow(position, admissionThreshold)
+	return s.isArchived(oldest) && s.exceedsWindow(position, evictionThreshold) || isReplaceable && s.exceedsWindow(position, admissionThreshold)
 }
 
 // getFileBytes includes the files of trimmed partitions.
