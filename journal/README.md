@@ -196,6 +196,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Fault runs with 64 validators](measurements/promise-runs.md)
 - [Forks, restores, upgrades and small budgets on real processes](measurements/recovery-on-processes-0.4.md)
 - [Checks of release 0.4](measurements/release-0.4-checks.md)
+- [What the fixes of release 0.5 cost](measurements/cost-of-release-0.5.md)
 - [The reproduction scripts and the installation of release 0.4](measurements/reproductions-0.4.md)
 - [The throughput roofline](measurements/roofline.md)
 - [Measurements of the search index](measurements/search-index.md)

@@ -30,3 +30,5 @@ A complete fix needs the old denials in the state, by the reports of more than `
 **A failed attempt.** We let `review` and `resolve --team` search the log for the operators' denials. A reviewer's key may not search, so no team could approve anything, and we removed it.
 
 **A wildcard in the denial** bound nothing, as a second tester showed: operators denied `item/a/*`, and a team approved `item/a/orders`. Such a denial now covers the wildcard's directory (`TestDeniedWildcardBindsTheNamesInItsDirectory`).
+
+With 5,000 denials from before the upgrade, the search made each approval by a team take 4 s instead of 0.2 s.

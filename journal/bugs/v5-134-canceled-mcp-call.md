@@ -20,6 +20,6 @@ Refusing writes without a session ID was not chosen: protocol version 2026-07-28
 **A gap of the first version,** found by a model that tested the fix. The check preceded the handshake of the call's session, and a server that took 12 s for that got the call 11 s after its cancellation.
 The check now follows the last handshake, also that of TLS or of a restarted child (`TestCallThatIsCanceledDuringItsHandshakeIsNotForwarded`). It ignored the end of the wait until [V5-310](v5-310-call-forwarded-after-its-wait.md).
 
-`TestCanceledMCPCallIsNotForwarded` failed once on a loaded machine. It reused the request ID while the cancellation was still being recorded, which then rightly stopped the new call too. It now waits for the answer to the cancellation.
+`TestCanceledMCPCallIsNotForwarded` failed once on a loaded machine. It reused the request ID while the cancellation was still being recorded, which then rightly stopped the new call too. It now waits for the answer to the cancellation. That explanation was incomplete, because it failed again: its parallel cases shared a caller and a request ID, and canceled each other's calls. Each now has its own.
 
 **Another gap,** found by a model that tested the fix: the limits of the calls throttled their cancellations ([V5-403](v5-403-throttled-cancellation.md)).

@@ -9,3 +9,5 @@
 **Fix.** `justification.ListObjectingRecords` omits records whose decision is `pending` or `approved`. An obligation that is no longer met still ends the authorization.
 
 **Test.** `TestPendingRecordDoesNotEndAnAuthorization`.
+
+**Cost.** Only `pending` and `approved` count as no denial. A tester's record with the decision `requested` therefore ends an authorization on a retry. An unknown word cannot be told from one such as `revoked`.

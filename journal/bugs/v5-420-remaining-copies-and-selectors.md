@@ -45,3 +45,10 @@ Four other plans are refused without cause:
 - In a module named `ephemeral`, `isSensitiveReference` takes each variable for an ephemeral resource. `local.names[var.stage]` is refused there in a configuration without any secret (the same test).
 - A role is refused if its policy document has a secret within `try` in an `sts:ExternalId`, although the log has only a digest of that value. `checkSelectors` lacks the exception of `isUnchangedDocument` (`TestSelectorInAnExternalIDIsNotRefused`).
 - A remote state with `count = 0` that never had an instance counts as a secret in `findAbsentSource`. The removal of a `for_each` instance that refers to it is an error (`TestRemoteStateThatNeverHadAnInstanceIsNoSecret`).
+
+## Further cases
+
+The same model showed two more on real processes. They have no test of their own, and no fix was tried.
+
+- **V5-421.** `data.aws_arn` copies a secure parameter into a name. If the deleting plan postpones that read, `mayHaveReturnedCopy` finds no sensitive value, and the secret is logged in clear text. The state keeps the dependency, so a refusal is possible.
+- **V5-422.** A task definition's `family` is selected by a secret. An update logs it in the old ARN, because `checkSelectors` skips the unlisted arguments in a resource's own ARN.

@@ -22,6 +22,8 @@ Every group of fixes gave finds, and nearly every group had a regression. The re
 | A wider decoder finds structure in harmless data | V5-85 refused a series of threes, because `33` is hex for `3` |
 | A recovery trusts a file by its name | V5-7's first fix took an operator's copy `log.1` for the log |
 | A precise rule replaces a coarse one, and compares names in its own way | V4-36 missed Unicode forms. V5-200 went through three patterns, each with other gaps |
+| A way out of a stall deletes data on the strength of an earlier check | Both fixes of a full disk lost entries (V5-380, V5-381), and were removed |
+| A wait that protects data has no bound, and its bound has no exception | P1 gave V5-370, whose repair gave V5-412 |
 
 The authors' own scripts and controls passed in each of these cases. So a fix that no second model has attacked should count as untested.
 
@@ -34,6 +36,7 @@ The authors' own scripts and controls passed in each of these cases. So a fix th
 - A fix that escalates more lets the scripts of other bugs pass without reaching their trigger. `preflight` on a small disk does the same. Their tests in Go assert the specific cause.
 - A script that accepts any error can pass for the wrong reason. One did, while the command under test [failed before it began](../bugs/v5-24-drift-tests-that-cannot-fail.md).
 - Five tests failed and two mutants survived only when everything ran on the merged code. One mutant patched a guard that had moved, and the test of the other used a resource type that is no longer exempt.
+- The test of file faults failed once it sealed a segment, because it looked for a sealed entry's shard only in the hot window. It now also accepts the shard in the validator's own object store, read with only one other store.
 
 ## Adapted scripts
 
