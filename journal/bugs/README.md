@@ -31,6 +31,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [L22](l22-stalled-uploads-exclude-clients.md) | Closed | stalled uploads excluded other clients' large bundles |
 | [L23](l23-long-round-trip.md) | Open | with a long round trip, faulty leaders stop commits for over 10 s |
 | [L24](l24-minimum-and-budget.md) | Closed | a change committed whose honest rejections exceeded a lineage's budget |
+| [L25](l25-restart-on-saturated-cpus.md) | Open | after a kill of all validators on saturated CPUs, commits resume late |
 | [L26](l26-uncounted-draw.md) | Closed | liars together with lost disks could give an uncounted draw |
 | [L27](l27-history-exceeds-limit.md) | Closed | the history of writes exceeded its limit |
 | [L30](l30-dropped-proposal-uses-attempt.md) | Open | a proposal that an epoch change drops uses an attempt (open) |
@@ -47,6 +48,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [MB2](mb2-withheld-votes-stop-slow-quorum.md) | Closed | liars that withheld their votes stopped a slow quorum for good |
 | [OA8](oa8-backup-serves-redacted-item.md) | Closed | a read-only backup served a redacted item |
 | [P1](p1-vote-precedes-its-rationale.md) | Closed | a rationale was lost with its author's disk just after the vote |
+| [P12](p12-cut-off-validator-serves-revoked-key.md) | Open | a cut-off validator serves earlier entries to a revoked key |
 | [P23](p23-final-log-read-too-early.md) | Closed | a fault run's final log was two entries short of a checkpoint |
 | [P24](p24-long-block-interval.md) | Closed | a long block interval broke the 10 s |
 | [V4-1](v4-1-small-window-pauses-admission.md) | Open | a small hot window paused admission for four evidence timeouts |
@@ -55,6 +57,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V4-17](v4-17-rewording.md) | Closed | rewording gave a client 128 draws |
 | [V4-6](v4-6-equal-replacements.md) | Closed | `apply` blocked the deletion in one of two equal replacements |
 | [V4-21](v4-21-guessed-evidence.md) | Open | after a redaction, a guess of the evidence can decrypt its rationales |
+| [V4-27](v4-27-noisy-judges-without-a-zone.md) | Open | without a zone and with five liars, noisy judges escalate valid proposals |
 | [V4-36](v4-36-member-of-local-value.md) | Open | A public value counted as a secret |
 | [V4-55](v4-55-wildcard-for-computed-id.md) | Open | Every restriction blocks another provider's resource that has a secret |
 | [V4-37](v4-37-sibling-of-restricted-object.md) | Closed | One segment of a restricted name blocked a resource |
@@ -296,8 +299,8 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-281](v5-281-partial-redaction-false-alarm.md) | Closed | an intact object was reported as replaced after a partial redaction |
 | [V5-282](v5-282-recovery-awaits-hung-store.md) | Closed | `recover` waited for a hung store that it did not need |
 | [V5-279](v5-279-explain-misses-unproven-waiver.md) | Closed | `explain` gave no warning for a commit that the offline gate refuses |
-| [V5-320](mb2-withheld-votes-stop-slow-quorum.md#v5-320) | Open | liars can keep an extended term after a second heal |
-| [V5-321](v5-118-slow-link-catch-up.md#v5-321-one-liar-set-the-timeout) | Closed | one liar set the timeout of block requests |
+| [V5-320](v5-320-extended-term-after-second-heal.md) | Open | liars can keep an extended term after a second heal |
+| [V5-321](v5-321-liar-sets-fetch-timeout.md) | Closed | one liar set the timeout of block requests |
 | [V5-322](v5-322-queries-use-claim-reserve.md) | Closed | polling queries used up a client's reserve of a full hot window |
 | [V5-290](v5-290-attestor-restricts-outside-scope.md) | Closed | an attestor placed a restriction outside its scope |
 | [V5-291](v5-291-waiver-skips-pending-proposals.md) | Closed | after a change of the operators, a waiver left pending proposals without a decision |
@@ -319,7 +322,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-403](v5-403-throttled-cancellation.md) | Closed | A throttled cancellation let its write run |
 | [V5-404](v5-404-retracted-denial.md) | Open | a change escalates after its denier has approved it |
 | [V5-405](v5-405-new-gateway-needs-archive.md) | Open | a gateway that starts can need the archive |
-| [V5-350](l33-slow-link-test.md#v5-350) | Open | links of 10 KB/s replace honest leaders |
+| [V5-350](v5-350-slow-links-replace-leaders.md) | Open | links of 10 KB/s replace honest leaders |
 | [V5-351](v5-351-narrowing-refused.md) | Open | a narrowing of an IAM condition is refused |
 | [V5-370](v5-370-unbounded-wait-for-rationale.md) | Closed | a partial partition withheld the votes that had rationales |
 | [V5-371](v5-370-unbounded-wait-for-rationale.md) | Closed | one holder that refused a bundle of rationales stopped commits |

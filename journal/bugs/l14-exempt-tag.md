@@ -13,6 +13,6 @@ Two further cases showed that "create" does not mean "new":
 - The creation of a dashboard, a topic or an ECS cluster succeeds on an existing object and overwrites it, and an `aws_eip` can attach itself to an instance. This comes from knowledge of those APIs, and was not tried. The types are no longer listed, and three attributes need a decision.
 - The first design compared a setting's `bucket` with the names of the new buckets. If the bucket exists, its creation fails, but Terraform still writes a setting that has the name as a constant. So the setting must refer to the bucket's block, or `apply` must have seen the creation succeed.
 
-**Test.** `TestNoChangeOfAnExistingObjectIsExempt` exempts everything, and tries 22 types with each operation and 8 sets of values. `TestBucketSettingIsExemptOnlyAfterTheCreationOfItsBucket` and `TestCreationThatWritesToAnotherObjectIsNotExempt` cover the two cases.
+**Test.** `TestNoChangeOfAnExistingObjectIsExempt` exempts everything, and tries 22 types with each operation and 8 sets of values. `TestCreationThatWritesToAnotherObjectIsNotExempt` covers one of the two cases. The test of the other, a bucket's setting, was deleted when no new bucket remained exempt.
 
 **Cost.** Updates of tags, DNS records and dashboards escalate, with one resolution per plan. So do new topics, ECS clusters, instances and databases. A stored list stays valid, and covers less.

@@ -29,8 +29,4 @@ A silent holder delays the repair of a large bundle by one second for each MiB, 
 
 On a loaded machine, the first script once took 25 s. Four later runs took 5.3 to 9.9 s, and three of the second 39 to 56 s.
 
-## V5-321: one liar set the timeout
-
-A model that read this fix found that the window took each response before its validation. One late response of a liar, with a large block, set the timeout to 11.2 s, which the next silent peer then used up.
-Validation alone would not help, because a liar can send a valid block late. The timeout now follows the `f+1`-th longest time among distinct peers, and an invalid block undoes the growth of the request size.
-`TestLiarsCannotExtendTheFetchTimeout` shows the first rule. On a slow link, a large block is now requested from `f+1` peers before the timeout grows.
+The fix caused [V5-321](v5-321-liar-sets-fetch-timeout.md).

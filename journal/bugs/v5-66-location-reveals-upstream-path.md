@@ -19,7 +19,7 @@ It also missed two errors. `http.Client` parses `Location` before it asks whethe
 And a remote MCP server's errors were not masked (`TestMCPErrorsOmitThePathOfTheServerURL`).
 
 **Two more leaks,** found by a model that tested the second version. It masked only the targets of `Link`, and no longer a parameter such as `anchor` (`TestLinkParametersOmitThePathOfTheServerURL`).
-And it masked only the text of an MCP error result, not `structuredContent`, `_meta` or a resource link (`TestEachMemberOfAToolErrorOmitsThePathOfTheServerURL`).
+And it masked only the text of an MCP error result, not `structuredContent`, `_meta` or a resource link (`TestEachMemberOfAToolResultOmitsThePathOfTheServerURL`).
 The whole result is now masked as JSON. If that makes it invalid, as when a token is a number, only its text content is relayed. Both tests fail without the change.
 
 **The last part.** Only the operator knows whether the path is a credential, and either default is wrong for someone. So a URL with a token now needs `secret_path`, or the gateway does not start.
