@@ -59,10 +59,11 @@ const slow = await startLyingValidator((upload, response) => upload.resume() && 
 const largeRequest = {...request, evidence: [{name: 'large', kind: 'note', content: Buffer.alloc(2 << 20)}]};
 const slowCheck = assert.rejects(new Client({...options, endpoints: [slow]}).submit(largeRequest, 60_000), {code: 'already_exists'});
 // So does a compressed one, whose scan for secrets depends on its expanded size.
-const compressedRequest = {...request, evidence: [{name: 'log.gz', kind: 'note', content: gzipSync('DB_PASSWORD=example-value')}]};
+const compressedRequest = {...request, evidence: [{name: 'log.gz', kind: 'note', content: gzipSync('harmless')}]};
 const scanning = await startLyingValidator((upload, response) => upload.resume() && setTimeout(() => response.writeHead(409).end('{"code": "already_exists"}'), 16_000));
 const compressedCheck = assert.rejects(new Client({...options, endpoints: [scanning]}).submit(compressedRequest, 60_000), {code: 'already_exists'});
-await assert.rejects(client.submit(compressedRequest), {code: 'invalid_argument', message: /holds a credential/});
+const compressedSecret = {name: 'log.gz', kind: 'note', content: gzipSync('DB_PASSWORD=example-value')};
+await assert.rejects(client.submit({...request, evidence: [compressedSecret]}), {code: 'invalid_argument', message: /holds a credential/});
 
 // One validator with two endpoints is no quorum.
 const aliases = await Promise.all([0, 1].map(() => startLyingValidator((_, response) => response.writeHead(404).end('{"code": "not_found"}'))));

@@ -11,6 +11,7 @@ import {hashMessage, requireCondition} from './primitives.js';
 import {buildProposal, signProposal} from './proposal.js';
 import {decodeMessage, encodeMessage} from './protobuf.js';
 import {verifyClaimAnswer, verifyReceipt} from './receipt.js';
+import {scanForSecrets} from './secrets.js';
 
 /** @import {Message} from './protobuf.js' */
 /** @import {Request} from './proposal.js' */
@@ -23,6 +24,8 @@ const finalCodes = ['invalid_argument', 'permission_denied', 'already_exists', '
 const [defaultTimeoutMs, requestTimeoutMs, handshakeTimeoutMs, minBackoffMs, maxBackoffMs] = [300_000, 15_000, 3000, 50, 5000];
 /** Bounds the time from sending a claim to a pass. A retry gets the first answer, which knows of no later withdrawal or restriction. */
 const maxClaimAgeMs = 20_000;
+/** Bounds the lookup that precedes the refusal of a secret, so that a stopped cluster hardly delays that error. */
+const loggedEntryTimeoutMs = 5000;
 /** After a timeout, an upload extends the next request's by at most its time at this rate, up to the time after which validators end it. */
 const [minUploadBytesPerMs, maxUploadMs] = [64, 60_000];
 
@@ -55,10 +58,11 @@ export class Client {
    * @param {string | Buffer} options.key the content of the key file
    * @param {string[]} options.endpoints host:port of the validators' APIs
    * @param {unknown[]} [options.knownEpochs]
+   * @param {string} [options.declogPath] the executable that scans each request for secrets, by default declog on PATH
    */
   constructor(options) {
     requireCondition(options.endpoints.length > 0, 'endpoints is empty');
-    this.#options = {...options, endpoints: [...new Set(options.endpoints)]};
+    this.#options = {...options, declogPath: options.declogPath ?? 'declog', endpoints: [...new Set(options.endpoints)]};
     this.#genesis = decodeMessage('Genesis', options.genesis);
     this.#logId = hashMessage('genesis', 'Genesis', this.#genesis);
     this.#key = createPrivateKey(options.key);
@@ -77,7 +81,15 @@ export class Client {
     const {proposal, evidence} = buildProposal(this.#options.client, request);
     const proposalId = hashMessage('proposal', 'Proposal', proposal).toString('hex');
     const buildMessage = () => ({signed_proposal: signProposal(this.#logId, this.#key, proposal, this.#getExpiryMs()), evidence});
-    return this.#requestDecision('Submit', buildMessage, proposalId, Date.now() + timeoutMs);
+    const deadlineMs = Date.now() + timeoutMs;
+    const refusal = await scanForSecrets(this.#options.declogPath, 'Submit', {signed_proposal: {proposal}, evidence}, deadlineMs);
+    if (!refusal) return this.#requestDecision('Submit', buildMessage, proposalId, deadlineMs);
+    // An earlier version of the scan may have admitted the proposal.
+    const buildLookup = () => ({proposal_id: Buffer.from(proposalId, 'hex')});
+    return this.#requestDecision('GetDecision', buildLookup, proposalId, Math.min(deadlineMs, Date.now() + loggedEntryTimeoutMs)).catch((error) => {
+      if (error.code !== 'not_found') refusal.message += ` (the lookup of an earlier submission failed: ${error.message})`;
+      throw refusal;
+    });
   }
 
   /**
@@ -186,6 +198,8 @@ export class Client {
    * @param {Map<string, unknown>} [unconfirmedReceipts] verified receipts of the entries that claim names
    */
   async #requestClaimAnswer(claim, deadlineMs, unconfirmedReceipts) {
+    const refusal = await scanForSecrets(this.#options.declogPath, 'SubmitClaim', {signed_claim: {claim}}, deadlineMs);
+    if (refusal) throw refusal;
     let sentAtMs = NaN;
     const buildMessage = () => {
       if (Number.isNaN(sentAtMs)) sentAtMs = performance.now();

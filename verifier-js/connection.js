@@ -80,6 +80,13 @@ export function parseResponse(body) {
   return JSON.parse(body.toString());
 }
 
+/** @param {object} message Its bytes are Buffers. */
+export function formatRequest(message) {
+  return JSON.stringify(message, function (name, value) {
+    return Buffer.isBuffer(this[name]) ? this[name].toString('base64') : typeof value === 'bigint' ? String(value) : value;
+  });
+}
+
 /**
  * Returns the parsed response, and closes the connection.
  * @param {TLSSocket} socket
@@ -91,9 +98,7 @@ export function parseResponse(body) {
  */
 export async function callMethod(socket, logId, method, message, signal) {
   try {
-    const body = JSON.stringify(message, function (name, value) {
-      return Buffer.isBuffer(this[name]) ? this[name].toString('base64') : typeof value === 'bigint' ? String(value) : value;
-    });
+    const body = formatRequest(message);
     const headers = {'Content-Type': 'application/json', 'Declog-Log-Id': logId.toString('hex')};
     const options = {method: 'POST', path: `/declog.v1.DecisionService/${method}`, headers, createConnection: () => socket, signal};
     /** @type {import('node:http').IncomingMessage} */

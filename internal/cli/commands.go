@@ -30,7 +30,7 @@ func newRootCommand(app *console.Application) *cobra.Command {
 		labcmd.NewDemoCommand(app), labcmd.NewDevCommand(app))
 	addHelpGroup(root, "Submit and apply changes:",
 		changecmd.NewPlanCommand(app), changecmd.NewAttestCommand(app), changecmd.NewAttestorCommand(app), changecmd.NewSubmitCommand(app), changecmd.NewVerifyCommand(app), changecmd.NewGateCommand(app), changecmd.NewRecordCommand(app),
-		changecmd.NewApplyCommand(app))
+		changecmd.NewApplyCommand(app), changecmd.NewCheckSecretsCommand(app))
 	addHelpGroup(root, "Enforce decisions:", gatewaycmd.NewGatewayCommand(app))
 	addHelpGroup(root, "Read the log:",
 		readcmd.NewGetCommand(app), readcmd.NewLogCommand(app), readcmd.NewSearchCommand(app), readcmd.NewExplainCommand(app), readcmd.NewEvidenceCommand(app),

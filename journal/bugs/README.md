@@ -24,7 +24,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [L15](l15-admission-counts-as-applied.md) | Closed | A Kubernetes admission counted as applied |
 | [L16](l16-deferred-write-address.md) | Closed | a deferred write was checked and logged under another resource's address |
 | [L17](l17-old-name-from-secret.md) | Open | a deletion logged an old name that came from a secret |
-| [L18](l18-liar-stores-secret-of-javascript-client.md) | Open | one liar can store the secret of a JavaScript or plain submission |
+| [L18](l18-liar-stores-secret-of-javascript-client.md) | Closed | one liar could store the secret of a JavaScript submission |
 | [L19](l19-export-hides-commits.md) | Closed | a damaged, foreign or edited export hid commits |
 | [L20](l20-canceled-submission.md) | Closed | A canceled submission kills a validator |
 | [L21](l21-agent-without-probe.md) | Open | a repaired agent that cannot answer the probe stays failed (open) |

@@ -1,22 +1,26 @@
-# L18: one liar can store the secret of a JavaScript or plain submission
+# L18: one liar could store the secret of a JavaScript submission
 
 A known issue of release 0.4.
 
 **Symptom.** The JavaScript client submitted a private key as evidence to a validator that omitted its scan. The honest validators then served it.
 
-**Cause.** Only the commands and the Go client scan before they send.
+**Cause.** Only the commands and the Go client scanned before they sent.
 
-**No scan at other validators can fix it.** The liar has the plain text once the request has arrived. If the checkers scanned and refused the bundle, it could still put the bytes, in any encoding, into its rationale on any entry, which honest validators store and serve.
-Sending the request to `f+1` validators first only shows it to more of them. So only a scan in the client prevents the leak, and a plain HTTP submission has no client that could run one.
+**Fix.** The JavaScript client pipes each proposal and claim to the new command `declog check-secrets`, which runs the one scan of `internal/secrets`. It sends the request only after exit code 0 and `"is_clean": true`.
+A missing, older, failing or hanging executable sends nothing. After a refusal it looks up the proposal's ID, because an earlier version of the scan may have admitted it.
 
-**Attempt for the JavaScript client.** `internal/secrets` compiles to WebAssembly unchanged, but the module has 14 MB (3.3 MB with gzip). The package has 139 KB, and installs from the repository without a build. So each change of the scan would commit another such binary. That was not adopted.
+**Tests.** `TestJavaScriptClientSendsNoSecret`, which fails without the fix, and `TestCheckSecretsPassesOnlyAFullyScannedBodyWithoutASecret`.
+The script with 16 validators and one that omits its scan fails before the fix and passes after it.
+
+**Cost.** Programs that submit or claim need the executable, which is an upgrade step. Each request starts one process, about 40 ms, and at most one for each CPU runs at a time.
+A retry that the scan now refuses gets its earlier decision only while validators hold its key. The Go client also searches the archive.
+
+**Not chosen.** The scan compiles to WebAssembly unchanged, but that module has 14 MB, beside a package of 139 KB. It would have to be committed, or every use of a checkout would need a build with Go.
 A second implementation in JavaScript would have to repeat some twenty decoders and their limits, and each difference would be a leak again.
 
-**Test.** `api/one-validator-stores-secret-of-javascript-client`, an expected failure.
+## Plain HTTP is a limit
 
-## Review
+The liar has the plain text once the request has arrived. If the checkers scanned and refused the bundle, it could still put the bytes, in any encoding, into its rationale on any entry, which honest validators store and serve.
+Sending the request to `f+1` validators first only shows it to more of them. So only a scan before the request prevents the leak. A plain HTTP client can run `declog check-secrets` itself.
 
-A model that did not write the argument checked it, by reading.
-
-- **It holds for plain HTTP.** Any validator that scans sees the plain text, and a refusal comes after the bytes have arrived. A private key fits into one rationale within the liar's budget. A scan by the holders would stop only the script's validator, which merely omits its own.
-- **It does not hold for the JavaScript client.** A scan in that client prevents the leak, and the size of the module is a cost. Under Node.js, the client could also run the scan in the `declog` executable, and refuse to submit without it. So that part is an open bug with a fix left to try, and no limit.
+A model that did not write this argument checked it, by reading. A private key fits into one rationale within the liar's budget, and a scan by the holders would stop only a validator that merely omits its own.

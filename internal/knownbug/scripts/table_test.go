@@ -25,7 +25,6 @@ func (s knownScript) getPath() string { return filepath.Join("testdata", s.name+
 
 // A fix deletes its rows and their scripts.
 var knownScripts = []knownScript{
-	{"L18", "api/one-validator-stores-secret-of-javascript-client", slow},
 	{"L25", "scale/kill-of-all-validators-delays-commits", racy},
 	{"V5-381", "scale/small-disk-fills-before-eviction", slow},
 	{"V5-137", "scale/replacement-hands-over-late", racy},
