@@ -22,5 +22,17 @@ All four failed for one reason: CEL cannot extract a substring, so a pattern can
 
 **A wrong guess.** We avoided a new function because it changes which votes are valid. But version 5 changes that anyway, no earlier policy can name the function, and the JavaScript verifier evaluates no predicates.
 
-**Open.** A model that tested `mayContain` found eight more pairs that commit: a user before `HOST:/PATH`, `mongodb+srv` and `jdbc:` URLs, a drive letter, `/dbfs` as a `file` URL, a self link of Google Cloud Storage, and an Azure account's resource ID. All need an attestor that names one store in two notations.
-`TestBackupInsideTheResourceIsFoundUnderEachNotation` is the expected failure. No fix was tried yet. Each list of notations has had gaps, so the next attempt should refuse every pair with a notation that it does not know.
+## Unknown notations
+
+A model that tested `mayContain` found eight more pairs that committed: a user before `HOST:/PATH`, `mongodb+srv` and `jdbc:` URLs, a drive letter, `/dbfs` as a `file` URL, a self link of Google Cloud Storage, and an Azure account's resource ID.
+
+**Cause.** The parser took every name that it did not know for a plain path, so a difference of notation counted as a difference of location.
+
+**Fix.** Paths are compared only if both names are in a listed notation, or in the same hierarchy of one cloud. Any other name may be in every store, and is separate only if it lacks the words that identify the other name. The policy files are unchanged.
+
+**Test.** `TestBackupInsideTheResourceIsFoundUnderEachNotation`, `TestBackupInsideAWholeAccountOrHostIsFound` and `TestOrdinaryBackupIsOutside`. On real processes, seven such deletions committed before the fix and none after it, and the valid ones still commit.
+A comparison of both versions on the names of the tests showed that only pairs in different kinds of store have become separate.
+
+**Cost.** Some valid pairs in mixed or unknown notations are refused, such as `s3://orders` with `https://backup.example.com/daily/orders`, or `db:orders` with `backup:orders`.
+
+**Rejected.** Refusing every unknown notation would refuse all deletions of a resource such as `db:orders`, even with a backup at `s3://vault/17`.
