@@ -202,7 +202,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-126](v5-126-mptcp-listener.md) | Closed | CI fails on a kernel with MPTCP |
 | [V5-127](v5-127-output-overwrites-key.md) | Closed | an output flag overwrote a private key |
 | [V5-128](v5-128-handover-beside-lost-evidence.md) | Closed | `member handover` reported a complete history beside lost evidence |
-| [V5-129](v5-129-team-overrides-denial.md) | Open | a team approved a change that operators had denied, and a path outside its scope |
+| [V5-129](v5-129-team-overrides-denial.md) | Closed | a team approved a change that operators had denied, and a path outside its scope |
 | [V5-130](v5-130-old-votes-and-split-lineages.md) | Closed | old votes, a candidate without a veto, and split lineages |
 | [V5-131](v5-131-further-wrong-passes.md) | Closed | eight further wrong passes |
 | [V5-132](v5-132-firewall-form-and-volume-holds.md) | Closed | a second /24 could be approved in another form, and a hold on a volume withdrew nothing |
@@ -260,7 +260,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-197](v5-197-unanswered-mcp-handshake.md) | Closed | One unanswered `initialize` blocked all writes to an MCP server |
 | [V5-198](v5-198-rationales-after-quorum-loss.md) | Closed | Rationales stay undispersed after a brief loss of the quorum |
 | [V5-199](v5-199-repaired-hole-needs-restart.md) | Closed | Intact blocks above a repaired hole are ignored until another restart |
-| [V5-200](v5-200-backup-with-extra-slash.md) | Open | A backup inside the deleted resource commits with a fourth slash |
+| [V5-200](v5-200-backup-with-extra-slash.md) | Closed | A backup inside the deleted resource commits with a fourth slash |
 | [V5-201](v5-201-late-pull-responses.md) | Closed | Late responses to pulls kept a slow link full |
 | [V5-202](v5-202-forced-replacement-hides-departure.md) | Closed | After a forced second replacement, `member handover` omitted an unfinished departure |
 | [V5-203](v5-203-upgrade-blocks-changes.md) | Open | After the upgrade, a change is refused if the last epoch of release 0.4 removed a validator |
@@ -331,7 +331,8 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-361](v4-17-rewording.md#v5-361) | Open | valid variants of one resource are decided three at a time |
 | [V5-362](v5-360-favorable-evidence-blocks-others.md#v5-362) | Open | a favorable attested note beyond the attempt limit outdates older evidence of its change |
 | [V5-410](v5-410-probe-blocks-test-of-socket.md) | Closed | a test hung if a probe overtook its case |
-| [V5-411](v5-411-same-bucket-name-in-another-cloud.md) | Open | a backup under the same bucket name in another cloud is refused |
+| [V5-411](v5-411-same-bucket-name-in-another-cloud.md) | Closed | a backup under the same bucket name in another cloud is refused |
+| [V5-440](v5-440-replayed-failure-closes-claim.md) | Closed | a replayed failure let a withdrawal close a claim whose holder was writing |
 | [V5-412](v5-412-backlog-omits-rationales.md) | Open | a backlog of the judges makes votes omit their rationales |
 | [V5-420](v5-420-remaining-copies-and-selectors.md#v5-420) | Open | a fallback of `try` shows that a template has failed on a secret |
 | [V5-421](v5-420-remaining-copies-and-selectors.md#v5-421) | Open | an encoded copy from a postponed or disabled data source is logged |

@@ -17,7 +17,7 @@ type bucket struct {
 	openedAtMs, usedAtMs int64
 	// usedAtSteadyMs is set in the duplicate window only.
 	usedAtSteadyMs int64
-	// retainedUntilMs is the latest expiry that the records had in an earlier epoch, or 0. It is set for cooldowns and authorizations only.
+	// retainedUntilMs is the latest expiry that the records had in an earlier epoch, or 0. It is set for cooldowns, authorizations and decided keys only.
 	retainedUntilMs int64
 	// hasLongFingerprints is set in the cooldown summaries that version 3 makes.
 	hasLongFingerprints bool

@@ -143,7 +143,7 @@ func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest, ti
 		entry.Claim = l.acquireClaim(claim, timeMs)
 	default:
 		if l.authorizations.recordResult(claim) {
-			l.trackResult(claim, timeMs)
+			l.trackResult(claim, timeMs, l.getRules().GuardsClaimReplays && l.history.checkExpiry(signed.GetExpiresAtMs()) != nil)
 		} else {
 			entry.Claim.Denial, entry.Claim.DeniedIndex = pb.ClaimDenial_CLAIM_DENIAL_NOT_CLAIMED, claim.GetEntryIndexes()[0]
 		}

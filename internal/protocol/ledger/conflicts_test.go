@@ -513,7 +513,7 @@ func TestAppliedChangesLeaveNoFootprint(t *testing.T) {
 			claim := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_ACQUIRE, Client: "executor", EntryIndexes: []uint64{firstIndex + 3*number}}
 			requireEqual(t, "denial", l.acquireClaim(claim, l.timeMs).GetDenial(), accepted)
 			claim.Kind = pb.ClaimKind_CLAIM_KIND_APPLIED
-			l.trackResult(claim, l.timeMs)
+			l.trackResult(claim, l.timeMs, false)
 		}
 		_, _, err := Restore(l.log, shared.Parts) // It fails if a part has been modified.
 		require.NoError(t, err)
@@ -545,7 +545,7 @@ func TestRestoredLedgerAgreesAcrossRewritesAndExpiries(t *testing.T) {
 				claim := &pb.Claim{Kind: pb.ClaimKind_CLAIM_KIND_ACQUIRE, Client: "executor", EntryIndexes: []uint64{firstIndex + 3*number}}
 				requireEqual(t, "denial", l.acquireClaim(claim, l.timeMs).GetDenial(), accepted)
 				if claim.Kind = pb.ClaimKind_CLAIM_KIND_APPLIED; number%5 < 3 {
-					l.trackResult(claim, l.timeMs)
+					l.trackResult(claim, l.timeMs, false)
 				}
 			}
 		}
@@ -590,7 +590,7 @@ func BenchmarkConflictState(b *testing.B) {
 							if !l.authorizations.recordResult(claim) {
 								b.Fatalf("claim {%v} has no holder", claim)
 							}
-							l.trackResult(claim, l.timeMs)
+							l.trackResult(claim, l.timeMs, false)
 						}
 					}
 					end := getThreadTime(b)

@@ -81,7 +81,7 @@ func (l *Ledger) pruneKeys() {
 	l.pruneMisdatedKeys()
 	keys := &l.decidedKeys
 	for index := 0; index < len(keys.buckets) && l.steadyMs-keys.buckets[index].usedAtSteadyMs >= keys.durationMs; {
-		if untilMs := keys.buckets[index].usedAtMs + keys.durationMs; untilMs <= l.timeMs {
+		if untilMs := max(keys.buckets[index].usedAtMs+keys.durationMs, keys.buckets[index].retainedUntilMs); untilMs <= l.timeMs {
 			l.history.forgottenUntilMs = max(l.history.forgottenUntilMs, untilMs)
 			// Claims of version 2 leave usedAtSteadyMs at 0.
 			if removed := keys.removeBucket(index); l.getRules().TracksCorrections && removed.usedAtSteadyMs != 0 && !l.history.coversBucket(removed) {

@@ -205,7 +205,7 @@ func (l *Ledger) closeProposals() {
 	}
 }
 
-// retainWindows fixes the expiries of authorizations and cooldowns in the last block of an epoch, because the next may have shorter windows.
+// retainWindows fixes the expiries of authorizations, cooldowns and decided keys in the last block of an epoch, because the next may have shorter windows.
 func (l *Ledger) retainWindows() {
 	if l.successor == nil || !l.getRules().RetainsWindows {
 		return
@@ -215,6 +215,11 @@ func (l *Ledger) retainWindows() {
 	}
 	for _, b := range slices.Concat(l.cooldown.exact.buckets, l.cooldown.summaries, l.cooldown.citedItems.buckets) {
 		b.retainRecords(l.log.Parameters.GetCooldownMs())
+	}
+	if l.getRules().GuardsClaimReplays {
+		for _, b := range l.decidedKeys.buckets {
+			b.retainRecords(l.decidedKeys.durationMs)
+		}
 	}
 }
 

@@ -204,7 +204,7 @@ func (l *Ledger) recordExecutionResult(result *pb.Claim, previous *execution, ti
 		final := proto.CloneOf(result)
 		final.Kind = pb.ClaimKind_CLAIM_KIND_ABORTED // The holder cannot pass again after CLAIM_KIND_FAILED either.
 		l.authorizations.recordResult(final)
-		l.trackResult(final, timeMs)
+		l.trackResult(final, timeMs, false)
 	}
 	l.advanceExecution(result, previous)
 	return &pb.ClaimRecord{Claim: result}

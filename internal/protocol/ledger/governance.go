@@ -131,13 +131,13 @@ func (l *Ledger) applyActions(batch *Batch) {
 		if resolution := signed.GetAction().GetResolution(); resolution != nil && !l.getRules().HasReviewers {
 			resolution.Team = ""
 		}
-		if err := l.applyAction(signed); err != nil {
+		if err := l.applyAction(signed, ingress); err != nil {
 			l.result.RejectedActions = append(l.result.RejectedActions, RejectedAction{ActionID: signing.HashAction(signed.GetAction()), Ingress: ingress, Err: err})
 		}
 	}
 }
 
-func (l *Ledger) applyAction(signed *pb.SignedAction) error {
+func (l *Ledger) applyAction(signed *pb.SignedAction, ingress int) error {
 	keyID := signing.HashActionKey(signed.GetAction())
 	if l.resolutions.getCount(keyID) > 0 {
 		return fmt.Errorf("%w: the entry is already resolved, labelled or withdrawn, or the log already has the waiver or restriction", governance.ErrSuperseded)
@@ -170,6 +170,9 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 	}
 	if err == nil && l.getRules().HasRationaleBundles {
 		err = CheckConversion(signed.GetAction(), next.Log, l.ListUnconvertedValidators())
+	}
+	if err == nil {
+		err = l.confirmTeamApproval(signed.GetAction().GetResolution(), ingress)
 	}
 	if err != nil {
 		return err

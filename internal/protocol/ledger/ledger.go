@@ -239,6 +239,7 @@ func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	if previousVersion < l.getRulesVersion() {
 		l.markVotingChanged() // irrelevantCount, which snapshots omit, holds only for the rules that computed it.
 	}
+	l.markInheritedResolutions()
 	l.markUpgradeSequence()
 	l.applyActions(batch)
 	l.updateOutages(l.timeMs - previousTimeMs)

@@ -25,8 +25,8 @@ func (l *Ledger) openFootprints(footprints []storedFootprint, passedAtMs int64) 
 	}
 }
 
-// trackResult follows a result that the holder of a claim records.
-func (l *Ledger) trackResult(claim *pb.Claim, resultTimeMs int64) {
+// trackResult follows a result that the holder of a claim records. If mayBeReplay is set, the holder may have passed again since it signed that result.
+func (l *Ledger) trackResult(claim *pb.Claim, resultTimeMs int64, mayBeReplay bool) {
 	if a := &l.authorizations; a.isInherited(claim) && a.Inherited.GetUnappliedCount() > 0 {
 		l.trackInheritedResult(claim, resultTimeMs)
 		return
@@ -37,6 +37,8 @@ func (l *Ledger) trackResult(claim *pb.Claim, resultTimeMs int64) {
 			l.trackLateResult(claim, entryIndex, resultTimeMs)
 		case genesis.IsFinalResult(claim):
 			l.closeFootprint(&footprints[0].footprint, resultTimeMs)
+		case mayBeReplay:
+			l.recordActivity(entryIndex, resultTimeMs, l.log.Parameters.GetExecutionWindowMs())
 		case l.authorizations.isEntryWithdrawn(entryIndex):
 			l.closeUnreported(&footprints[0].footprint, resultTimeMs)
 		default:

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -380,20 +378,6 @@ func TestNoSpellingOfAParentSegmentIsInAScope(t *testing.T) {
 			h.requireRejected(h.draftReview(index, true, "pay", "pay-0"), "outside the scope")
 		}
 	}
-}
-
-// An honest ingress refuses this approval.
-func TestTeamOverridesNoDenialFromBeforeVersion5(t *testing.T) {
-	h := newClaimHarnessInVersion(t, version4)
-	h.applyAction(h.draftChange(newTeam("pay")))
-	h.applyAction(h.draftResolution(h.escalateChange("pay/a"), false))
-	h.blockVersion = signing.ProtocolVersion
-	h.queueAction(1, h.draftReview(h.escalateChange("pay/a"), true, "pay", "pay-0"))
-	var violation error
-	if len(h.executeBlock(0).Entries) > 0 {
-		violation = errors.New("the team has approved a change that the operators denied, expected a rejection")
-	}
-	knownbug.ExpectFailure(t, "V5-129", violation, "the operators denied")
 }
 
 func TestEscalationThatOmitsACitedItemSaysSo(t *testing.T) {

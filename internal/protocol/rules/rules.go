@@ -71,6 +71,8 @@ type Rules struct {
 	RequiresCurrentProfile bool
 	// RequiresEligibleApprovals lets a team approve only an escalation whose entry proves its obligations met and its signer current.
 	RequiresEligibleApprovals bool
+	// ConfirmsTeamApprovals requires more than f ingresses for a team's approval while resolutions of an earlier version are in their window.
+	ConfirmsTeamApprovals bool
 
 	// HasObservedDomains takes votes in an observed domain, and accepts the operations on observations.
 	HasObservedDomains bool
@@ -108,6 +110,9 @@ type Rules struct {
 
 	// TracksEveryPass keeps a claim's writes open for an execution window after each pass, and dates them by every accepted result.
 	TracksEveryPass bool
+	// GuardsClaimReplays keeps a decided key when a later configuration shortens the lifetime of signatures,
+	// and closes no claim by a failure whose key a correction of ledger time may have made the ledger forget.
+	GuardsClaimReplays bool
 	// HasExecutionKeys accepts exclusive claims, whose claim ID the ledger grants once.
 	HasExecutionKeys bool
 	// KeepsLatestDates does not take ledger time as an upper bound of the date of a write, an objection or a cited item.
@@ -169,6 +174,7 @@ func buildRules(version int) Rules {
 		EnforcesLineageBudgets:    version >= 5,
 		RequiresCurrentProfile:    version >= 5,
 		RequiresEligibleApprovals: version >= 5,
+		ConfirmsTeamApprovals:     version >= 5,
 
 		HasObservedDomains: version >= 4,
 
@@ -190,6 +196,8 @@ func buildRules(version int) Rules {
 
 		ExcludesOnlyByCanaries: version >= 5,
 		TestsEveryLineage:      version >= 5,
+
+		GuardsClaimReplays: version >= 5,
 
 		TracksEveryPass:  version >= 5,
 		HasExecutionKeys: version >= 5,

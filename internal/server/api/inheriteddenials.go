@@ -14,12 +14,19 @@ import (
 )
 
 // checkInheritedDenials refuses a team's approval of what the operators denied before version 5. The ledger's state lacks those denials,
-// so the ingress searches the log for them. It returns nil for any other resolution, and for nil.
+// so the ingress searches the log for them, and the ledger requires more than f ingresses.
+// It returns nil for any other resolution, and for nil.
 func (s *service) checkInheritedDenials(ctx context.Context, backend *Backend, resolution *pb.Resolution) error {
 	if resolution.GetTeam() == "" || !resolution.GetApproved() {
 		return nil
 	}
-	endIndex, err := callOnLoop(ctx, backend, func(done func(uint64, error)) { done(backend.Replica.GetEndIndexBeforeVersion5(), nil) })
+	endIndex, err := callOnLoop(ctx, backend, func(done func(uint64, error)) {
+		if endIndex, isKnown := backend.Replica.GetEndIndexBeforeVersion5(); isKnown {
+			done(endIndex, nil)
+		} else {
+			done(0, newError(connect.CodeUnavailable, "the validator has executed no block of protocol version 5 yet"))
+		}
+	})
 	if err != nil || endIndex == 0 {
 		return err
 	}
@@ -29,14 +36,18 @@ func (s *service) checkInheritedDenials(ctx context.Context, backend *Backend, r
 	} else if getLogSize(view) < endIndex {
 		return newError(connect.CodeUnavailable, "no signed checkpoint covers the %d entries from before the upgrade yet", endIndex)
 	}
-	change := resolution.GetProposal().GetChange()
+	return searchDenials(resolution, backend.Replica.GetLedgerTimeMs(), func(query *pb.SearchQuery, isSelected func(*pb.Entry) bool) (*pb.Entry, error) {
+		return backend.searchEntry(ctx, query, 0, endIndex, isSelected)
+	})
+}
+
+// searchDenials returns nil only if searchEntry succeeds, and finds no denial by the operators that binds the approval at nowMs.
+func searchDenials(approval *pb.Resolution, nowMs int64, searchEntry func(*pb.SearchQuery, func(*pb.Entry) bool) (*pb.Entry, error)) error {
 	// The index has only the literal resource, so the query selects all denials.
-	query := &pb.SearchQuery{
-		Outcome: pb.Outcome_OUTCOME_RESOLVED_DENIED, FirstTimeMs: max(backend.Replica.GetLedgerTimeMs()-governance.ResolutionWindowMs, 0),
-	}
-	denial, err := backend.searchEntry(ctx, query, 0, endIndex, func(entry *pb.Entry) bool {
+	query := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_RESOLVED_DENIED, FirstTimeMs: max(nowMs-governance.ResolutionWindowMs, 0)}
+	denial, err := searchEntry(query, func(entry *pb.Entry) bool {
 		denied := entry.GetGovernance().GetAction().GetResolution()
-		return denied != nil && denied.GetTeam() == "" && ledger.IsBoundByDenial(change, denied.GetProposal().GetChange())
+		return denied != nil && denied.GetTeam() == "" && ledger.IsBoundByDenial(approval.GetProposal().GetChange(), denied.GetProposal().GetChange())
 	})
 	if err != nil {
 		return newError(connect.CodeUnavailable, "the search for a denial from before the upgrade failed: %s", err.Error())
@@ -44,5 +55,5 @@ func (s *service) checkInheritedDenials(ctx context.Context, backend *Backend, r
 		return nil
 	}
 	return fmt.Errorf("%w: %w %d: the operators have denied the same action on this resource in entry %d",
-		ingress.ErrInvalidAction, ledger.ErrTeamCanOnlyDeny, resolution.GetEscalationIndex(), denial.GetIndex())
+		ingress.ErrInvalidAction, ledger.ErrTeamCanOnlyDeny, approval.GetEscalationIndex(), denial.GetIndex())
 }

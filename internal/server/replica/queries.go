@@ -52,6 +52,6 @@ func (r *Replica) RetrieveBundle(entry *pb.Entry, done func(*bundle.Bundle, erro
 }
 
 // GetEndIndexBeforeVersion5 is that of the speculative ledger. It must be called on the loop.
-func (r *Replica) GetEndIndexBeforeVersion5() uint64 {
+func (r *Replica) GetEndIndexBeforeVersion5() (endIndex uint64, isKnown bool) {
 	return r.speculative.GetEndIndexBeforeVersion5()
 }
