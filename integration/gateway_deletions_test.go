@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -19,6 +20,7 @@ func TestGatewayDecidesEachDeletionOnce(t *testing.T) {
 	c := startGuardedCluster(t, 20)
 	c.testReleaseOfVolumes(t)
 	c.testHoldOnATerminatingClaim(t)
+	c.testForcedFinalizationOfANamespace(t)
 	c.testRepeatedReview(t)
 	c.testForegroundDeletion(t)
 	c.testChangeOfPropagation(t)
@@ -90,6 +92,28 @@ func (c *guardedCluster) testHoldOnATerminatingClaim(t *testing.T) {
 	c.requireResponse(t, http.StatusOK, http.MethodPatch, path, `{"metadata":{"labels":null}}`)
 	c.requireResponse(t, http.StatusOK, http.MethodPatch, path, removal)
 	c.requireResponse(t, http.StatusNotFound, http.MethodGet, path, "")
+}
+
+// V5-471.
+func (c *guardedCluster) testForcedFinalizationOfANamespace(t *testing.T) {
+	const namespacePath, claimPath = "/api/v1/namespaces/held", "/api/v1/namespaces/held/persistentvolumeclaims/data"
+	c.server.CreateVolume(t, "held", "data", "{}")
+	nextSecond := time.Now().Add(time.Second) // A creationTimestamp has whole seconds.
+	c.server.CreateSnapshot(t, "held", "data")
+	c.requireResponse(t, http.StatusOK, http.MethodPatch, namespacePath, `{"metadata":{"labels":{"legal-hold":"case-7"}}}`)
+	c.requireResponse(t, http.StatusOK, http.MethodDelete, namespacePath, "")
+	requireText(t, c.requireResponse(t, http.StatusForbidden, http.MethodDelete, claimPath, ""), "declog: refused", "no_hold")
+
+	terminating := c.requireResponse(t, http.StatusOK, http.MethodGet, namespacePath, "")
+	c.requireResponse(t, http.StatusOK, http.MethodPut, namespacePath+"/finalize", `{"metadata":`+gjson.Get(terminating, "metadata").Raw+`,"spec":{"finalizers":[]}}`)
+	c.requireResponse(t, http.StatusNotFound, http.MethodGet, namespacePath, "")
+	requireText(t, c.requireResponse(t, http.StatusForbidden, http.MethodDelete, claimPath, ""), "declog: refused", "no_hold")
+
+	time.Sleep(time.Until(nextSecond))
+	c.server.Create(t, "/api/v1/namespaces", `{"metadata":{"name":"held"}}`)
+	requireText(t, c.requireResponse(t, http.StatusForbidden, http.MethodDelete, claimPath, ""), "declog: refused", "no_hold")
+	c.requireResponse(t, http.StatusOK, http.MethodPatch, namespacePath, `{"metadata":{"labels":{"legal-hold":"false"}}}`)
+	c.requireResponse(t, http.StatusOK, http.MethodDelete, claimPath, "")
 }
 
 // testRepeatedReview sends the reviews of one request whose write conflicts twice.

@@ -169,6 +169,27 @@ func TestOnlyTheAPIServerReportsAnObjectAsAbsent(t *testing.T) {
 	}
 }
 
+// V5-471.
+func TestClaimThatOutlivesItsNamespaceIsHeldUntilANewNamespaceDeclaresNoHold(t *testing.T) {
+	const earlier, later = `"creationTimestamp":"2026-01-01T00:00:00Z",`, `"creationTimestamp":"2026-01-01T00:00:01Z",`
+	const held, free = "has outlived", `"holds":[]`
+	claimed := volumeAnswers.replaceResponse(claimPath, 200, formatObject("data", earlier, `"spec":{"volumeName":"pv"}`))
+	absent := claimed.replaceResponse(namespacePath, 404, formatNotFound(typeNamespace, "team"))
+	const volumeResource = "kubernetes/prod/_/persistentvolumes/pv"
+	for _, resource := range []string{claimResource, volumeResource} {
+		absent.assertRecord(t, "volume-holds", resource, held)
+		for metadata, expected := range map[string]string{
+			earlier: free, later: held, later + `"labels":{"other":"false"},`: held, later + `"labels":{"legal-hold":"7"},`: "legal-hold=7",
+			later + `"labels":{"legal-hold":"false"},`: free, later + `"annotations":{"legal-hold":"false"},`: free,
+		} {
+			claimed.replaceResponse(namespacePath, 200, formatObject("team", metadata, `"spec":{}`)).assertRecord(t, "volume-holds", resource, expected)
+		}
+	}
+	absent.replaceResponse(claimPath, 200, formatObject("data", `"labels":{"legal-hold":"false"},`, `"spec":{"volumeName":"pv"}`)).assertRecord(t, "volume-holds", claimResource, held)
+	// The ordinary deletion of a namespace removes its claims first.
+	absent.replaceResponse(claimPath, 404, formatNotFound(typeClaim, "data")).assertRecord(t, "volume-holds", volumeResource, free)
+}
+
 func TestHalfBoundClaimHasAVolume(t *testing.T) {
 	const volumesPath = "/api/v1/persistentvolumes"
 	pending := volumeAnswers.replaceResponse(claimPath, 200, formatObject("data", "", `"spec":{}`)).replaceResponse(snapshotsPath, 200, formatList(""))

@@ -82,7 +82,20 @@ func (s *kubernetesSource) readVolumeHolds(ctx context.Context, query Query, cha
 			}
 		}
 	}
+	if len(holds) == 0 && s.mayHaveLostHold(b.claim, objects[2]) {
+		holds = append(holds, fmt.Sprintf("unknown, because the claim has outlived %s/%s; create that namespace with the label %s=false if it had no hold", typeNamespace, names[2].name, s.HoldKeys[0]))
+	}
 	return buildAnswer(record{"resource": query.Change.GetResource(), "uid": b.changedUID, "holds": holds}, s.listDependencies(names...)...)
+}
+
+// mayHaveLostHold reports whether claim has outlived its namespace, as after a forced finalization, and no later namespace of that name has one of HoldKeys.
+func (s *kubernetesSource) mayHaveLostHold(claim, namespace gjson.Result) bool {
+	const createdAtPath = "metadata.creationTimestamp"
+	isDeclared := func(key string) bool {
+		return namespace.Get("metadata.labels."+gjson.Escape(key)).Exists() || namespace.Get("metadata.annotations."+gjson.Escape(key)).Exists()
+	}
+	isOrphan := claim.Exists() && (!namespace.Exists() || namespace.Get(createdAtPath).Time().After(claim.Get(createdAtPath).Time()))
+	return isOrphan && len(s.HoldKeys) > 0 && !slices.ContainsFunc(s.HoldKeys, isDeclared)
 }
 
 // readVolumeBackup looks for the newest ready VolumeSnapshot of the claim. Its content must have the volume's handle, because a claim's name can be reused.
