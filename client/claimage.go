@@ -3,12 +3,14 @@ package client
 import (
 	"context"
 	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/clock"
 )
 
 // maxClaimAge bounds the time from sending a claim of any kind to a pass. A retry gets the first answer, which knows of no later withdrawal or restriction.
 const maxClaimAge = 20 * time.Second
 
-func isLate(sentAt time.Time) bool { return time.Since(sentAt) > maxClaimAge }
+func isLate(sentAt time.Time) bool { return clock.MeasureAge(sentAt) > maxClaimAge }
 
 // repeatWhileLate calls request until it fails, or returns an answer that is not late. sentAt is that of the oldest request on which the answer rests.
 func repeatWhileLate[T any](ctx context.Context, request func() (answer T, sentAt time.Time, err error)) (none T, _ error) {
@@ -44,7 +46,7 @@ func (p *Precondition) refreshCheck(ctx context.Context) (time.Time, error) {
 	now := time.Now()
 	if p == nil {
 		return now, nil
-	} else if now.Sub(p.checkedAt) > maxClaimAge/2 {
+	} else if clock.MeasureAge(p.checkedAt) > maxClaimAge/2 {
 		if err := p.Check(ctx); err != nil {
 			return now, err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -39,11 +40,11 @@ func (c *Client) CollectEvidence(ctx context.Context, change *pb.Change, caller 
 // GetRecentConfiguration returns a configuration that was in force at most 10 s before the call. Frequent calls do not wait for the cluster.
 func (c *Client) GetRecentConfiguration(ctx context.Context) (*genesis.Log, error) {
 	cached := c.configuration.latest.Load()
-	if cached != nil && time.Since(cached.requestedAt) < configurationRefreshAge {
+	if cached != nil && clock.MeasureAge(cached.requestedAt) < configurationRefreshAge {
 		return cached.log, nil
 	}
 	results := c.configuration.fetches.DoChan("", func() (any, error) { return c.refreshConfiguration() })
-	if cached != nil && time.Since(cached.requestedAt) < maxConfigurationAge {
+	if cached != nil && clock.MeasureAge(cached.requestedAt) < maxConfigurationAge {
 		return cached.log, nil
 	}
 	select {

@@ -73,6 +73,20 @@ for (const isWithdrawn of [false, true]) {
   assert.equal(result, isWithdrawn ? 'withdrawn' : 'claimed');
 }
 
+// V5-470. The machine is suspended for 30 s before the answer is read, so only its wall clock advances.
+for (const isWithdrawn of [false, true]) {
+  const suspended = await approveChange(`suspended-${isWithdrawn}`);
+  let readCount = 0;
+  performance.now = () => {
+    if (++readCount === 2 && isWithdrawn) runDeclog(`withdraw ${suspended.index} --reason harmful --key operators/operator-0.key`);
+    return 0;
+  };
+  Date.now = () => readClock() - (readCount < 2 ? 30_000 : 0);
+  const result = await client.claimChanges([suspended], approvalOptions).then(({index}) => runDeclog(`get ${index}`).outcome, ({code}) => code);
+  [performance.now, Date.now] = [readMonotonicClock, readClock];
+  assert.equal(result, isWithdrawn ? 'withdrawn' : 'claimed');
+}
+
 // V5-314. Each access to the receipt seems to take 30 s, as the verification of thousands does.
 const slow = await approveChange('slow');
 let elapsedMs = 0;

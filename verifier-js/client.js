@@ -152,7 +152,8 @@ export class Client {
     if (entry.claim.denial !== 'CLAIM_DENIAL_UNSPECIFIED') throw buildDenialError(entry.claim);
     for (;;) {
       await checkAuthorizations(Number(answer.entry.ledger_time_ms)); // The answer can reveal a later epoch, or a local clock that is behind.
-      if (performance.now() - answer.sentAtMs <= maxClaimAgeMs) break;
+      // The monotonic clock stops while the machine is suspended, and the wall clock can be set back.
+      if (Math.max(performance.now() - answer.sentAt.monotonicMs, Date.now() - answer.sentAt.wallMs) <= maxClaimAgeMs) break;
       // The holder's repeated claim is denied as already claimed only if nothing else forbids it.
       answer = await requestAnswer();
       if (!['CLAIM_DENIAL_UNSPECIFIED', 'CLAIM_DENIAL_ALREADY_CLAIMED'].includes(answer.entry.claim.denial)) throw buildDenialError(answer.entry.claim);
@@ -192,7 +193,7 @@ export class Client {
   }
 
   /**
-   * Returns the entry that answers claim, which may be a denial, and the monotonic time of its first request. Every retry has the same nonce, so it gets the same answer.
+   * Returns the entry that answers claim, which may be a denial, and the time of its first request. Every retry has the same nonce, so it gets the same answer.
    * @param {Message} claim
    * @param {number} deadlineMs
    * @param {Map<string, unknown>} [unconfirmedReceipts] verified receipts of the entries that claim names
@@ -200,14 +201,14 @@ export class Client {
   async #requestClaimAnswer(claim, deadlineMs, unconfirmedReceipts) {
     const refusal = await scanForSecrets(this.#options.declogPath, 'SubmitClaim', {signed_claim: {claim}}, deadlineMs);
     if (refusal) throw refusal;
-    let sentAtMs = NaN;
+    let sentAt = {monotonicMs: NaN, wallMs: NaN};
     const buildMessage = () => {
-      if (Number.isNaN(sentAtMs)) sentAtMs = performance.now();
+      if (Number.isNaN(sentAt.wallMs)) sentAt = {monotonicMs: performance.now(), wallMs: Date.now()};
       return {signed_claim: signClaim(this.#logId, this.#key, claim, this.#getExpiryMs())};
     };
     const verifyAnswer = (/** @type {unknown} */ receipt) => ({entry: verifyClaimAnswer(this.#options.genesis, receipt, this.knownEpochs, claim)});
     const {entry} = await this.#requestReceipt('SubmitClaim', buildMessage, verifyAnswer, deadlineMs, unconfirmedReceipts);
-    return {entry, sentAtMs};
+    return {entry, sentAt};
   }
 
   /**

@@ -23,3 +23,9 @@ var startTime = time.Now()
 func GetDelayToTick(interval time.Duration) time.Duration {
 	return interval - time.Since(startTime)%interval
 }
+
+// MeasureAge returns the larger of the monotonic and the wall time since start. The monotonic clock stops while the machine
+// is suspended, and the wall clock can be set back. Use it where a permission expires. It is negative before start.
+func MeasureAge(start time.Time) time.Duration {
+	return max(time.Since(start), time.Since(start.Round(0)))
+}

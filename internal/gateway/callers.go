@@ -100,7 +100,7 @@ func (a *authenticator) authenticateRequest(ctx context.Context, request *http.R
 	if static, isFound := a.staticTokens[digest]; isFound {
 		return static, nil
 	}
-	if cached, isFound := a.verified.Get(digest); isFound && time.Now().Before(cached.expiresAt) {
+	if cached, isFound := a.verified.Get(digest); isFound && measureAge(cached.expiresAt) < 0 {
 		return cached.caller, nil
 	}
 	issuerURL, err := parseUnverifiedIssuer(fields[1])
@@ -115,7 +115,7 @@ func (a *authenticator) authenticateRequest(ctx context.Context, request *http.R
 	if err != nil {
 		return caller{}, err
 	}
-	verified.expiresAt = time.Now().Add(min(time.Until(verified.expiresAt), tokenCacheTime))
+	verified.expiresAt = time.Now().Add(min(-measureAge(verified.expiresAt), tokenCacheTime))
 	a.verified.Add(digest, verified)
 	return verified.caller, nil
 }

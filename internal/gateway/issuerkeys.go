@@ -33,7 +33,7 @@ type issuerKeys struct {
 
 // loadKeys returns unexpired keys. If outdated is not nil, it is known to lack a key, and is not returned.
 func (i *issuer) loadKeys(ctx context.Context, outdated *issuerKeys) (*issuerKeys, error) {
-	if keys := i.keys.Load(); keys != nil && keys != outdated && time.Now().Before(keys.expiresAt) {
+	if keys := i.keys.Load(); keys != nil && keys != outdated && measureAge(keys.expiresAt) < 0 {
 		return keys, nil
 	}
 	fetched := i.discovery.DoChan("", func() (any, error) {

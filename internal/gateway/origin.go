@@ -64,8 +64,14 @@ func (o *origin) startWait() (context.Context, context.CancelFunc) {
 func (o *origin) checkWait() error {
 	if err := o.connection.Err(); err != nil {
 		return fmt.Errorf("%w: %w", errNotSent, err)
-	} else if max(time.Since(o.arrivedAt), time.Since(o.arrivedAt.Round(0))) >= o.waitTime {
+	} else if measureAge(o.arrivedAt) >= o.waitTime {
 		return fmt.Errorf("%w: %w", errNotSent, errWaitEnded)
 	}
 	return nil
+}
+
+// measureAge returns the larger of the monotonic and the wall time since start, and is negative before start.
+// It equals clock.MeasureAge, which the gateway may not import.
+func measureAge(start time.Time) time.Duration {
+	return max(time.Since(start), time.Since(start.Round(0)))
 }
