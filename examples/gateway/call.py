@@ -11,6 +11,16 @@ import uuid
 RETRIED_STATUSES = {"pending", "throttled", "unavailable"}
 
 
+class NoRedirectHandler(urllib.request.HTTPRedirectHandler):
+    """A redirect is the upstream server's answer to the call. Following it would send the token to its target."""
+
+    def redirect_request(self, *_):
+        return None
+
+    def http_error_303(self, _request, response, *_):
+        return response  # The call was applied.
+
+
 def call_gateway(method, url, body, token, timeout_seconds=600):
     """Return the upstream response's body. Raise RuntimeError for a final answer, or after timeout_seconds."""
     headers = {"Authorization": f"Bearer {token}", "Idempotency-Key": str(uuid.uuid4())}
@@ -18,7 +28,7 @@ def call_gateway(method, url, body, token, timeout_seconds=600):
     deadline = time.monotonic() + timeout_seconds
     while True:
         try:
-            with urllib.request.urlopen(request) as response:
+            with urllib.request.build_opener(NoRedirectHandler).open(request) as response:
                 return response.read().decode()
         except urllib.error.HTTPError as error:
             if error.headers["Declog-Status"] not in RETRIED_STATUSES or time.monotonic() > deadline:
