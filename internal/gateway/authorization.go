@@ -37,7 +37,15 @@ func (e *exchange) authorizeCall(ctx context.Context) error {
 		return err
 	}
 	next := generation{callID: e.call.computeID()}
-	if index, isEscalated := e.escalations.Get(next.callID); isEscalated {
+	index, isEscalated := e.escalations.Get(next.callID)
+	// Operators can resolve an escalation whose cause has ended, so it stays indexed until the call has a later decision.
+	advanceSuccessor := func(decision *verify.Decision) error {
+		if isEscalated && decision.Index > index {
+			e.removeIndex(e.escalations, next.callID, index)
+		}
+		return e.advanceGeneration(ctx, decision)
+	}
+	if isEscalated {
 		escalation, err := e.cluster.GetByIndex(ctx, index)
 		if err == nil { // Another instance may have executed a later generation.
 			escalation, err = e.findLatest(ctx, escalation)
@@ -48,12 +56,11 @@ func (e *exchange) authorizeCall(ctx context.Context) error {
 		if err := e.advanceGeneration(ctx, escalation); !errors.Is(err, errEnded) {
 			return err
 		}
-		e.removeIndex(e.escalations, next.callID, index)
 	}
 	if known, err := e.findKnownDecision(ctx, next); err != nil {
 		return fmt.Errorf("look up the call in the log: %w", err)
 	} else if known != nil {
-		if err := e.advanceGeneration(ctx, known); !errors.Is(err, errEnded) {
+		if err := advanceSuccessor(known); !errors.Is(err, errEnded) {
 			return err
 		}
 		next = getSuccessor(known, 1)
@@ -64,7 +71,7 @@ func (e *exchange) authorizeCall(ctx context.Context) error {
 			return err
 		}
 		earlier := e.conflict.record
-		if err = e.advanceGeneration(ctx, decision); !errors.Is(err, errEnded) {
+		if err = advanceSuccessor(decision); !errors.Is(err, errEnded) {
 			return err
 		}
 		var mayContinue bool

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -305,6 +306,30 @@ func TestSupersededEscalationDoesNotAnswerARetry(t *testing.T) {
 	f.submitAction(draftRestriction)
 	first.requireStatus(statusCompleted, approvedCall, "Idempotency-Key: 1")
 	f.requireCounts(2, 1)
+}
+
+// V5-472. The escalation's cause has ended and its key is evicted, and one retry fails before it submits.
+func TestEscalationWithoutASuccessorKeepsItsResolution(t *testing.T) {
+	f := newFixture(t)
+	cluster := &faultyCluster{evictionCount: &atomic.Int64{}}
+	gateway := f.startFaultyInstance(cluster, nil)
+	restriction := f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftRestriction("freeze", "", f.prefix+"/*", nil, time.Now())
+	})
+	escalation := gateway.requireStatus(statusPending, approvedCall).entry
+	gateway.requireStatus(statusPending, approvedCall, "Idempotency-Key: not denied")
+	f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftRestrictionRelease("end of the freeze", "", restriction.Index)
+	})
+	gateway.gateway.pipeline.refreshIndexes()
+	cluster.evictionCount.Add(1)
+	f.stopAttestor()
+	gateway.requireStatus(statusUnavailable, approvedCall, "Prefer: wait=10")
+	f.startAttestor("approved*")
+	denial := f.resolveEscalation(escalation, false)
+	requireEqual(t, gateway.requireStatus(statusRefused, approvedCall).entry, denial)
+	gateway.requireStatus(statusForwarded, approvedCall, "Idempotency-Key: not denied")
+	f.requireCounts(3, 1)
 }
 
 func TestShutdownRecordsTheResultsOfForwardedCalls(t *testing.T) {
