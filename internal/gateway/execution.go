@@ -18,7 +18,7 @@ import (
 //	none                                may claim
 //	a grant                             waits for the result, then answers unknown
 //	not sent, or an operator's failure  may claim
-//	any other result                    answers completed or failed, unless the call is recurring, or was rejected and has no idempotency key
+//	any other result                    answers completed or failed, unless the call is recurring
 
 // maxRepeatedGrants bounds how often an idempotent call passes under one authorization.
 const maxRepeatedGrants = 8
@@ -113,8 +113,7 @@ func isUnexecutedResult(result *verify.Decision) bool {
 }
 
 func (e *exchange) isRetryOf(result *verify.Decision) bool {
-	isRejected := result.GetClaim().GetKind() == pb.ClaimKind_CLAIM_KIND_ABORTED
-	return !isUnexecutedResult(result) && !e.call.isRecurring && (!isRejected || e.call.idempotencyKey != "")
+	return !isUnexecutedResult(result) && !e.call.isRecurring
 }
 
 // examineOpenGrant returns errRepeatable, or else an answer that wraps errNoResult.

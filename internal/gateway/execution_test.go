@@ -235,10 +235,12 @@ func TestToolErrorIsNoProofOfAFailure(t *testing.T) {
 	for expected, response := range map[pb.ClaimKind]toolResponse{
 		pb.ClaimKind_CLAIM_KIND_APPLIED:     {result: &mcp.CallToolResult{}},
 		pb.ClaimKind_CLAIM_KIND_ENDED:       {result: &mcp.CallToolResult{IsError: true}},
-		pb.ClaimKind_CLAIM_KIND_ABORTED:     {protocolError: &jsonrpc.Error{Code: jsonrpc.CodeInvalidParams}},
 		pb.ClaimKind_CLAIM_KIND_UNSPECIFIED: {protocolError: &jsonrpc.Error{Code: jsonrpc.CodeInternalError}},
 	} {
 		requireEqual(t, classifyToolResponse(response).kind, expected)
+	}
+	for _, code := range []int64{jsonrpc.CodeParseError, jsonrpc.CodeInvalidRequest, jsonrpc.CodeMethodNotFound, jsonrpc.CodeInvalidParams} { // V5-480.
+		requireEqual(t, classifyToolResponse(toolResponse{protocolError: &jsonrpc.Error{Code: code}}).kind, pb.ClaimKind_CLAIM_KIND_UNSPECIFIED)
 	}
 }
 

@@ -24,7 +24,6 @@ const (
 
 const mcpInstructions = `A decision log must authorize each call that changes something. An error that starts with "declog: pending" means that nothing ` +
 	`was executed yet: repeat exactly the same call later. After "declog: refused", report the stated cause, and do not reword the call. ` +
-	`After "declog: failed", the server has rejected the call without executing it. ` +
 	`After "declog: unknown" or "declog: completed", the call may have been executed, so do not achieve its effect in another way. ` +
 	`Equal calls are executed once. To execute one again on purpose, give it a new value of the argument ` + keyArgument + `.`
 
@@ -152,15 +151,13 @@ func executeToolCall(e *exchange, upstream *mcpUpstream, parameters *mcp.CallToo
 	return response, err
 }
 
-// classifyToolResponse returns the result that response proves. A tool can fail after its effect.
+// classifyToolResponse returns the result that response proves. A tool can fail after its effect, with any JSON-RPC error code.
 func classifyToolResponse(response toolResponse) outcome {
 	switch failure := response.protocolError; {
 	case failure == nil && response.result.IsError:
 		return outcome{kind: pb.ClaimKind_CLAIM_KIND_ENDED, note: "the tool returned an error"}
 	case failure == nil:
 		return outcome{kind: pb.ClaimKind_CLAIM_KIND_APPLIED, note: "the tool returned a result"}
-	case failure.Code == jsonrpc.CodeInvalidRequest || failure.Code == jsonrpc.CodeMethodNotFound || failure.Code == jsonrpc.CodeInvalidParams:
-		return outcome{kind: pb.ClaimKind_CLAIM_KIND_ABORTED, note: "the server rejected the call"}
 	}
 	return outcome{note: "the server's JSON-RPC error"}
 }

@@ -98,7 +98,8 @@ func TestMCPProxy(t *testing.T) {
 
 			_, err := f.session.CallTool(t.Context(), &mcp.CallToolParams{Name: "write", Arguments: map[string]any{"name": "approved-invalid"}})
 			require.ErrorContains(t, err, "text is missing")
-			requireEqual(t, f.waitForResult(f.requireCounts(3, 3)[2].Index).Outcome, pb.Outcome_OUTCOME_FAILED)
+			// V5-480: the tool has run before its error.
+			requireEqual(t, f.findLastClaim(f.requireCounts(3, 3)[2].Index).Outcome, pb.Outcome_OUTCOME_CLAIMED)
 		})
 	}
 }

@@ -324,6 +324,9 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-405](v5-405-new-gateway-needs-archive.md) | Open | a gateway that starts can need the archive |
 | [V5-470](v5-470-suspended-gate.md) | Closed | a gate passed on an old answer after a suspension of its machine |
 | [V5-471](v5-471-hold-ends-with-namespace.md) | Closed | a forced finalization ended the hold on a namespace's claims |
+| [V5-472](v5-472-denied-call-after-eviction.md) | Closed | a call that operators had denied was forwarded after a failed retry |
+| [V5-480](v5-480-executed-mcp-call-recorded-as-failed.md) | Closed | an executed MCP call was recorded as failed, and each retry executed it again |
+| [V5-481](v5-481-example-client-follows-redirect.md) | Closed | the gateway's example client followed a redirect with its token |
 | [V5-350](v5-350-slow-links-replace-leaders.md) | Open | links of 10 KB/s replace honest leaders |
 | [V5-351](v5-351-narrowing-refused.md) | Open | a narrowing of an IAM condition is refused |
 | [V5-370](v5-370-unbounded-wait-for-rationale.md) | Closed | a partial partition withheld the votes that had rationales |

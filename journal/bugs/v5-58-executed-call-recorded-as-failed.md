@@ -6,7 +6,7 @@
 
 **Cause.** A denylist: every status but 2xx, 303, 502 and 504, and every error of a tool, counted as a certain failure.
 
-**Fix.** Allowlists. `failed` needs a status of 400 to 429 other than 408, or the JSON-RPC errors -32600 to -32602. A tool's `isError` gets `CLAIM_KIND_ENDED`, which states no effect and dates the writes. Anything else is relayed, and leaves the claim open.
+**Fix.** Allowlists. `failed` needs a status of 400 to 429 other than 408. The JSON-RPC errors -32600 to -32602 also counted, until [V5-480](v5-480-executed-mcp-call-recorded-as-failed.md). A tool's `isError` gets `CLAIM_KIND_ENDED`, which states no effect and dates the writes. Anything else is relayed, and leaves the claim open.
 
 **Tests.** `TestResultNeedsAStatusThatProvesIt`, `TestToolErrorIsNoProofOfAFailure`.
 
