@@ -9,8 +9,11 @@ import (
 
 // A state keeps the dependencies with which each object was last written. One that the plan lacks can have been an unmarked copy.
 
-// harmlessSource matches the address of a data source that returns no identifier of an object, or of an ephemeral resource, whose values enter no state.
-var harmlessSource = compileLazily(`(^|\.)(ephemeral\.[^.]+|data\.aws_(availability_zones|caller_identity|iam_policy_document|partition|region|service_principal))\.[^.]+$`)
+// harmlessSource matches a result of trimModules for a data source that returns no identifier of an object, or for an ephemeral resource, whose values enter no state.
+var harmlessSource = compileLazily(`^(ephemeral\.[^.]+|data\.aws_(availability_zones|caller_identity|iam_policy_document|partition|region))\.[^.]+$`)
+
+// markingTypes are those of readOnlyType whose schema has a sensitive attribute.
+var markingTypes = newNameSet(`aws_secretsmanager_secret_version aws_ssm_parameter`)
 
 // indexDependencies adds the member depends_on of each resource in a module of prior_state, and in its descendants, to p.stateDependencies.
 func (p *Plan) indexDependencies(module gjson.Result) {
@@ -40,9 +43,14 @@ func (p *Plan) readPreviousSources(state []byte) {
 }
 
 // mayHaveReturnedCopy reports whether the configured data source at address, which has no instance or is postponed, can have returned an unmarked copy.
+// The plan lacks its values, so it is harmless only if nothing in the plan is sensitive, and its type is known to return no secret.
 func (p *planMapper) mayHaveReturnedCopy(address string) bool {
+	sourceType, _, _ := strings.Cut(strings.TrimPrefix(trimModules(address), "data."), ".")
+	if p.findSensitiveInput() != "" || !readOnlyType().MatchString(sourceType) || markingTypes[sourceType] {
+		return true
+	}
 	if p.previousSources == nil || !p.hasDeclarations() {
-		return slices.ContainsFunc(p.sensitiveValues, func(v sensitiveValue) bool { return !strings.HasPrefix(v.origin, "output.") })
+		return false
 	}
 	graph := p.declarations.references
 	_, hasSensitiveArgument := graph.findReference(graph[address], p.isSensitiveReference)
@@ -73,7 +81,7 @@ func (m *resourceMapper) findAbsentSource() string {
 	dependencies := slices.Concat(m.plan.stateDependencies[m.resource.Address], m.plan.stateDependencies[m.resource.PreviousAddress])
 	for _, address := range dependencies {
 		switch {
-		case harmlessSource().MatchString(address), m.plan.isPublicOrigin(address):
+		case harmlessSource().MatchString(trimModules(address)), m.plan.isPublicOrigin(address):
 		case strings.Contains("."+address, ".data."+remoteStateType+"."):
 			if !m.plan.isPublicOrigin(address + ".outputs") {
 				return address + ".outputs"

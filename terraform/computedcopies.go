@@ -95,8 +95,12 @@ func (r stateResource) mayDerive(attribute, argument string) bool {
 	}
 	id, _ := r.Values["id"].(string)
 	arn, _ := r.Values["arn"].(string)
-	isIdentifier := attribute == "arn" || strings.HasSuffix(attribute, "_arn") || strings.HasSuffix(attribute, "_id") || attribute == "id" && strings.Contains(arn, id)
-	return r.isListed(nil, argument) || !isIdentifier
+	return r.isListed(nil, argument) || !isIdentifierName(attribute) || attribute == "id" && !strings.Contains(arn, id)
+}
+
+// isIdentifierName reports whether an attribute of an AWS resource with this name is an ID or an ARN.
+func isIdentifierName(name string) bool {
+	return name == "arn" || name == "id" || strings.HasSuffix(name, "_arn") || strings.HasSuffix(name, "_id")
 }
 
 // hasComputedCopy reports whether an old, listed attribute of resource is in the result of listComputedCopies.

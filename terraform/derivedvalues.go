@@ -1,6 +1,7 @@
 package terraform
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -38,19 +39,21 @@ type sourceReference struct {
 	attribute string
 	// elementAttribute replaces attribute if target has count or for_each. It is NAME in TARGET[KEY].NAME and in TARGET.KEY.NAME.
 	elementAttribute string
+	// splatAttribute is NAME in TARGET[*].NAME. It replaces attribute only if target has count: with for_each, NAME is an instance key.
+	splatAttribute string
 	// isMarked is set within a call of sensitive, and for a declaration.
 	isMarked bool
-	// isSelector is set within one of the results of listSelectorRanges.
-	isSelector bool
+	// selector is the greatest kind of the results of listSelectors that contain the reference.
+	selector selectorKind
 	// declaration is an address such as var.a, module.m.var.a or module.m.OUTPUT, or the origin of a markingCall.
 	declaration string
 }
 
 // referenceGraph has the references of each block by its address. A module call stands for the module's outputs.
-// A block with count or for_each also has the key ADDRESS + instancesSuffix.
+// A block with count or for_each also has the key ADDRESS + instancesSuffix, and one with for_each the key ADDRESS + keysSuffix.
 type referenceGraph map[string][]sourceReference
 
-const instancesSuffix = "[*]"
+const instancesSuffix, keysSuffix = "[*]", `["*"]`
 
 func (g referenceGraph) addBlock(module string, block *hcl.Block) {
 	address := joinAddress(module, strings.TrimPrefix(strings.Join(append([]string{block.Type}, block.Labels...), "."), "resource."))
@@ -58,8 +61,11 @@ func (g referenceGraph) addBlock(module string, block *hcl.Block) {
 	if arguments["count"] != nil || arguments["for_each"] != nil {
 		g[address+instancesSuffix] = nil
 	}
+	if arguments["for_each"] != nil {
+		g[address+keysSuffix] = nil
+	}
 	g.addSensitiveDeclaration(module, block, arguments)
-	for _, reference := range markIteratedSelectors(listSourceReferences(module, "", block.Body)) {
+	for _, reference := range addIteratedSelectors(listSourceReferences(module, "", block.Body)) {
 		if reference.argument == "depends_on" && block.Type != "locals" { // It passes no value.
 			continue
 		}
@@ -90,19 +96,19 @@ func listSourceReferences(module, enclosing string, body hcl.Body) (references [
 		}
 		var markedRanges []hcl.Range
 		_, isNativeSyntax := argument.Expr.(hclsyntax.Expression)
-		selectorRanges := listSelectorRanges(argument.Expr)
-		isSelector := func(location hcl.Range) bool {
-			return slices.ContainsFunc(selectorRanges, func(selector hcl.Range) bool { return !isNativeSyntax || selector.ContainsOffset(location.Start.Byte) })
+		selectors := listSelectors(argument.Expr)
+		findKind := func(location hcl.Range) selectorKind {
+			return findSelectorKind(selectors, func(s selector) bool { return !isNativeSyntax || s.Range().ContainsOffset(location.Start.Byte) })
 		}
 		for _, call := range listMarkingCalls(argument.Expr) {
 			references = append(references, sourceReference{
-				argument: name, innerArgument: argument.Name, isMarked: true, isSelector: isSelector(call.location), declaration: call.origin,
+				argument: name, innerArgument: argument.Name, isMarked: true, selector: findKind(call.location), declaration: call.origin,
 			})
 			if call.argument != nil && isNativeSyntax {
 				markedRanges = append(markedRanges, call.argument.Range())
 			}
 		}
-		elementAttributes := listElementAttributes(argument.Expr)
+		elementAttributes, splatAttributes := listElementAttributes(argument.Expr)
 		for _, traversal := range argument.Expr.Variables() {
 			reference, nameCount := sourceReference{argument: name, innerArgument: argument.Name, target: traversal.RootName() + "." + getReferenceName(traversal, 1)}, 2
 			if traversal.RootName() == "data" {
@@ -110,14 +116,14 @@ func listSourceReferences(module, enclosing string, body hcl.Body) (references [
 			}
 			reference.elementAttribute = getReferenceName(traversal, nameCount+1)
 			if len(traversal) <= nameCount {
-				reference.elementAttribute = elementAttributes[traversal.SourceRange()]
+				reference.elementAttribute, reference.splatAttribute = elementAttributes[traversal.SourceRange()], splatAttributes[traversal.SourceRange()]
 			} else if index, isIndex := traversal[nameCount].(hcl.TraverseIndex); isIndex && index.Key.Type() == cty.Number {
 				nameCount++
 			}
 			reference.target, reference.attribute = joinAddress(module, reference.target), getReferenceName(traversal, nameCount)
 			reference.member = findEnclosingMember(argument.Expr, traversal.SourceRange())
 			reference.isMarked = slices.ContainsFunc(markedRanges, traversal.SourceRange().Overlaps)
-			reference.isSelector = isSelector(traversal.SourceRange())
+			reference.selector = findKind(traversal.SourceRange())
 			references = append(references, reference)
 		}
 	}
@@ -148,14 +154,20 @@ func findEnclosingMember(expression hcl.Expression, inner hcl.Range) string {
 	return ""
 }
 
-// listElementAttributes returns NAME of each COLLECTION[EXPRESSION].NAME in expression, by the range of COLLECTION.
-func listElementAttributes(expression hcl.Expression) map[hcl.Range]string {
+// listElementAttributes returns NAME of each COLLECTION[EXPRESSION].NAME and of each COLLECTION[*].NAME in expression, by the range of COLLECTION.
+func listElementAttributes(expression hcl.Expression) (names, splatNames map[hcl.Range]string) {
 	root, isNativeSyntax := expression.(hclsyntax.Expression)
 	if !isNativeSyntax {
-		return nil
+		return nil, nil
 	}
-	names := map[hcl.Range]string{}
+	names, splatNames = map[hcl.Range]string{}, map[hcl.Range]string{}
 	_ = hclsyntax.VisitAll(root, func(node hclsyntax.Node) hcl.Diagnostics {
+		if splat, isSplat := node.(*hclsyntax.SplatExpr); isSplat {
+			collection, isReference := splat.Source.(*hclsyntax.ScopeTraversalExpr)
+			if selection, isSelection := splat.Each.(*hclsyntax.RelativeTraversalExpr); isReference && isSelection && selection.Source == splat.Item {
+				splatNames[collection.Traversal.SourceRange()] = getReferenceName(selection.Traversal, 0)
+			}
+		}
 		if selection, isSelection := node.(*hclsyntax.RelativeTraversalExpr); isSelection {
 			if index, isIndex := selection.Source.(*hclsyntax.IndexExpr); isIndex {
 				if collection, isReference := index.Collection.(*hclsyntax.ScopeTraversalExpr); isReference {
@@ -165,7 +177,7 @@ func listElementAttributes(expression hcl.Expression) map[hcl.Range]string {
 		}
 		return nil
 	})
-	return names
+	return names, splatNames
 }
 
 // findReference returns the first reference that satisfies isFound among pending and those that they lead to without a mark.
@@ -174,6 +186,9 @@ func (g referenceGraph) findReference(pending []sourceReference, isFound func(so
 	for pending = slices.Clip(pending); len(pending) > 0; pending = pending[1:] {
 		reference := pending[0]
 		if _, hasInstances := g[reference.target+instancesSuffix]; hasInstances {
+			if _, hasKeys := g[reference.target+keysSuffix]; !hasKeys {
+				reference.elementAttribute = cmp.Or(reference.elementAttribute, reference.splatAttribute)
+			}
 			reference.attribute = reference.elementAttribute
 		}
 		if isFound(reference) {
@@ -238,8 +253,11 @@ func (p *planMapper) readsCopy(r sourceReference, copies map[string]string) bool
 	return output == "" || !p.isPublicOrigin(output)
 }
 
-// mayDeriveFromCopy reports whether a reference of the resource that satisfies isSelected can lead to an unmarked copy.
+// mayDeriveFromCopy reports whether a reference of the resource that satisfies isSelected can lead to an unmarked copy, or to a sensitive selector.
 func (m *resourceMapper) mayDeriveFromCopy(isSelected func(sourceReference) bool) bool {
+	if m.mayDependOnSelector(isSelected) {
+		return true
+	}
 	copies := m.plan.getUnmarkedCopies()
 	if len(copies) == 0 {
 		return false
@@ -257,7 +275,7 @@ func (m *resourceMapper) selectReferences(isSelected func(sourceReference) bool)
 	return slices.DeleteFunc(slices.Clone(references), func(r sourceReference) bool { return !isSelected(r) })
 }
 
-// hasDerivedIdentifier reports whether the old ID or ARN can contain an unlisted argument that derives from an unmarked copy.
+// hasDerivedIdentifier reports whether the old ID or ARN can contain an unlisted argument that derives from an unmarked copy or a sensitive selector.
 // An AWS identifier has its arguments in clear text, and another provider can encode any argument.
 func (m *resourceMapper) hasDerivedIdentifier() bool {
 	if m.before == nil || !m.resource.hasEffect() {
@@ -301,7 +319,7 @@ func (m *resourceMapper) isLoggedArgument(name string) bool {
 // Of an exempt resource, only the instance keys enter the log.
 func (m *resourceMapper) checkDerivedValues() error {
 	copies := m.plan.getUnmarkedCopies()
-	if err := m.checkSelectors(); err != nil {
+	if err := cmp.Or(m.checkSelectors(), m.checkProviderLocations()); err != nil {
 		return err
 	}
 	if len(copies) == 0 {

@@ -196,16 +196,19 @@ func TestSelectedValueIsNotLoggedThroughAnUnlistedArgument(t *testing.T) {
 	}
 }
 
-// V5-301.
-func TestTryOfADecodedTemplateIsRefusedOnlyWithASensitiveArgument(t *testing.T) {
+// V5-301, V5-420.
+func TestTryOfATemplateIsRefusedUnlessTheFunctionAndItsArgumentsArePublic(t *testing.T) {
 	text := addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"tenant-b"`, ""), "b")
-	for expression, isRefused := range map[string]bool{
+	for expression, hasSecret := range map[string]bool{
 		`try(yamldecode(templatefile("a", { zone = 1 })), {}).name`: false, `try(jsondecode(templatefile("a", {})).name, "a")`: false,
 		`try(provider::aws::arn_parse(var.public).resource, "a")`: false, `try(provider::aws::arn_parse(var.a).resource, "a")`: true,
-		`try(yamldecode(templatefile("a", { zone = var.a })), {}).name`: true, `try(regex("b", templatefile("a", {})), "a")`: true,
-		`try(local.names[templatefile("a", {})], "a")`: true,
+		`try(yamldecode(templatefile("a", { zone = var.a })), {}).name`: true, `try(regex("b", templatefile("a", {})), "a")`: false,
+		`try(local.names[templatefile("a", {})], "a")`: false,
 	} {
-		_, err := readSavedPlan(t, text, `resource "aws_sns_topic" "a" { name = `+expression+` }`).ListChanges(nil)
-		checkSensitiveError(t, err, isRefused, expression)
+		source := `resource "aws_sns_topic" "a" { name = ` + expression + ` }`
+		_, err := readSavedPlan(t, text, source).ListChanges(nil)
+		checkSensitiveError(t, err, hasSecret || strings.Contains(expression, "templatefile"), expression)
+		_, err = readSavedPlan(t, addMembers(text, `"output_changes":{"declog_public":{"after":["templatefile()"]}}`), source).ListChanges(nil)
+		checkSensitiveError(t, err, hasSecret, expression)
 	}
 }

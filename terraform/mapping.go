@@ -110,11 +110,14 @@ type planMapper struct {
 	getResourceValues func() []stateResource
 	// getUnmarkedCopies caches listUnmarkedCopies.
 	getUnmarkedCopies func() map[string]string
-	// getPresentSources caches listPresentSources, and getLoggedGraph buildLoggedGraph.
+	// getPresentSources caches listPresentSources.
 	getPresentSources func() map[string]bool
-	getLoggedGraph    func() referenceGraph
+	// getLoggedGraph caches buildLoggedGraph, and getStructureGraph buildStructureGraph.
+	getLoggedGraph, getStructureGraph func() referenceGraph
 	// getIdentifierArguments caches listIdentifierArguments.
 	getIdentifierArguments func() map[string]bool
+	// getLocationOrigins caches listLocationOrigins.
+	getLocationOrigins func() map[string]string
 	// providers caches listProviderBlocks.
 	providers map[string]map[providerAddress]*providerBlock
 	// stateAccounts are those of all ARNs and caller identities in the state.
@@ -176,7 +179,8 @@ func (p *Plan) readResources(digestKey []byte) (mappers []*resourceMapper) {
 	}
 	shared.getResourceValues, shared.getUnmarkedCopies = sync.OnceValue(p.listResourceValues), sync.OnceValue(shared.listUnmarkedCopies)
 	shared.getPresentSources, shared.getLoggedGraph = sync.OnceValue(shared.listPresentSources), sync.OnceValue(p.buildLoggedGraph)
-	shared.getIdentifierArguments = sync.OnceValue(shared.listIdentifierArguments)
+	shared.getIdentifierArguments, shared.getStructureGraph = sync.OnceValue(shared.listIdentifierArguments), sync.OnceValue(p.buildStructureGraph)
+	shared.getLocationOrigins = sync.OnceValue(shared.listLocationOrigins)
 	shared.observeAccounts()
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned, p.listEphemeralChanges()) {
 		if mapper := shared.readResource(&resource); resource.hasEffect() {

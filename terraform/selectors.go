@@ -13,33 +13,61 @@ import (
 // A selector is an operand that determines a result without passing its mark to it: the key of an object's element, and an argument of
 // can or try that can fail. The result reveals something about the selector, so it counts as sensitive if the selector does.
 
-// listSelectorRanges takes an expression in either syntax. The ranges of a result from JSON syntax are not those of the file.
-func listSelectorRanges(expression hcl.Expression) (ranges []hcl.Range) {
-	for _, root := range listNativeExpressions(expression) {
-		if root == nil {
-			continue
-		}
-		for _, selector := range listSelectors(root) {
-			ranges = append(ranges, selector.Range())
-		}
-	}
-	return ranges
+// selectorKind says how much of a value can determine a result without its mark. A greater kind includes the lesser ones.
+type selectorKind int
+
+const (
+	noSelector selectorKind = iota
+	// structureSelector is a plain reference in can or try. It fails if a member or an element is absent.
+	structureSelector
+	// valueSelector is an index, or any other argument of can or try.
+	valueSelector
+)
+
+// selector is an operand with its kind.
+type selector struct {
+	hclsyntax.Expression
+	kind selectorKind
 }
 
-// listSelectors includes the collection of a for expression whose element is in a selector.
-func listSelectors(root hclsyntax.Expression) (selectors []hclsyntax.Expression) {
+// listSelectors takes an expression in either syntax. The ranges of a result from JSON syntax are not those of the file.
+func listSelectors(expression hcl.Expression) (selectors []selector) {
+	for _, root := range listNativeExpressions(expression) {
+		if root != nil {
+			selectors = append(selectors, listNativeSelectors(root)...)
+		}
+	}
+	return selectors
+}
+
+// findSelectorKind returns the greatest kind among the selectors that satisfy isMatch.
+func findSelectorKind(selectors []selector, isMatch func(selector) bool) (kind selectorKind) {
+	for _, s := range selectors {
+		if s.kind > kind && isMatch(s) {
+			kind = s.kind
+		}
+	}
+	return kind
+}
+
+// listNativeSelectors includes the collection of a for expression whose element is in a selector.
+func listNativeSelectors(root hclsyntax.Expression) (selectors []selector) {
 	var loops []*hclsyntax.ForExpr
 	_ = hclsyntax.VisitAll(root, func(node hclsyntax.Node) hcl.Diagnostics {
 		switch node := node.(type) {
 		case *hclsyntax.ForExpr:
 			loops = append(loops, node)
 		case *hclsyntax.IndexExpr:
-			selectors = append(selectors, node.Key)
+			selectors = append(selectors, selector{node.Key, valueSelector})
 		case *hclsyntax.FunctionCallExpr:
 			name := strings.TrimPrefix(node.Name, "core::")
 			for index, argument := range node.Args {
+				kind := valueSelector
+				if _, isReference := argument.(*hclsyntax.ScopeTraversalExpr); isReference {
+					kind = structureSelector
+				}
 				if name == "can" || name == "try" && index < len(node.Args)-1 {
-					selectors = append(selectors, listFailureOperands(argument)...)
+					selectors = append(selectors, selector{argument, kind})
 				}
 			}
 		}
@@ -47,82 +75,69 @@ func listSelectors(root hclsyntax.Expression) (selectors []hclsyntax.Expression)
 	})
 	for _, loop := range slices.Backward(loops) { // An inner loop can iterate over the element of an outer one.
 		isElement := func(variable hcl.Traversal) bool { return variable.RootName() == loop.ValVar }
-		if slices.ContainsFunc(selectors, func(selector hclsyntax.Expression) bool { return slices.ContainsFunc(selector.Variables(), isElement) }) {
-			selectors = append(selectors, loop.CollExpr)
-		}
+		selectors = append(selectors, selector{loop.CollExpr, findSelectorKind(selectors, func(s selector) bool { return slices.ContainsFunc(s.Variables(), isElement) })})
 	}
 	return selectors
 }
 
-// listFailureOperands returns the expressions whose values decide whether an argument of can or try fails.
-func listFailureOperands(argument hclsyntax.Expression) []hclsyntax.Expression {
-	if _, isReference := argument.(*hclsyntax.ScopeTraversalExpr); isReference { // Its failure depends on no scalar.
-		return nil
+// addIteratedSelectors takes the references of one block. If a selector has the value of a dynamic block, or each.value,
+// the for_each that supplies it becomes a selector of the same top-level argument.
+func addIteratedSelectors(references []sourceReference) []sourceReference {
+	kinds := map[string]selectorKind{}
+	for _, r := range references {
+		if r.selector != noSelector && strings.HasSuffix(r.target, ".value") {
+			kinds[r.argument] = max(kinds[r.argument], r.selector)
+		}
 	}
-	if template := findDecodedTemplate(argument); template != nil { // Nothing outside the template tests a scalar of its result.
-		return template.Args
-	}
-	return []hclsyntax.Expression{argument}
-}
-
-// findDecodedTemplate returns the call of templatefile or templatestring if expression only decodes its result and selects constant members, and otherwise nil.
-func findDecodedTemplate(expression hclsyntax.Expression) *hclsyntax.FunctionCallExpr {
-	switch node := expression.(type) {
-	case *hclsyntax.RelativeTraversalExpr:
-		return findDecodedTemplate(node.Source)
-	case *hclsyntax.FunctionCallExpr:
-		switch strings.TrimPrefix(node.Name, "core::") {
-		case "templatefile", "templatestring":
-			return node
-		case "csvdecode", "jsondecode", "yamldecode":
-			if len(node.Args) == 1 {
-				return findDecodedTemplate(node.Args[0])
+	var added []sourceReference
+	for _, argument := range slices.Sorted(maps.Keys(kinds)) {
+		for _, r := range references {
+			if r.innerArgument == "for_each" && (r.argument == argument || r.argument == "for_each") {
+				r.argument, r.member, r.selector = argument, "", kinds[argument]
+				added = append(added, r)
 			}
 		}
 	}
-	return nil
+	return append(references, added...)
 }
 
-// markIteratedSelectors takes the references of one block. If a selector has each.value, or the value of a dynamic block, each for_each becomes a selector.
-func markIteratedSelectors(references []sourceReference) []sourceReference {
-	if slices.ContainsFunc(references, func(r sourceReference) bool { return r.isSelector && strings.HasSuffix(r.target, ".value") }) {
-		for index, r := range references {
-			references[index].isSelector = r.isSelector || r.innerArgument == "for_each"
-		}
-	}
-	return references
-}
-
-// buildLoggedGraph returns the references without those in the unlisted arguments of resources. listUnmarkedCopies finds what a provider copies from these.
-func (p *Plan) buildLoggedGraph() referenceGraph {
+// buildGraph returns the references without those in the arguments of resources that do not satisfy isKept.
+// listUnmarkedCopies finds what a provider copies from these.
+func (p *Plan) buildGraph(isKept func(argument string) bool) referenceGraph {
 	graph := maps.Clone(p.declarations.references)
 	for address := range p.declarations.resources {
-		if !strings.Contains("."+address, ".terraform_data.") && len(graph[address]) > 0 {
-			graph[address] = slices.DeleteFunc(slices.Clone(graph[address]), func(r sourceReference) bool {
-				return !listedAttributes[r.argument] && !policyAttributes[r.argument] && !slices.Contains(indirectArguments, r.argument)
-			})
+		if !strings.HasPrefix(trimModules(address), "terraform_data.") && len(graph[address]) > 0 {
+			graph[address] = slices.DeleteFunc(slices.Clone(graph[address]), func(r sourceReference) bool { return !isKept(r.argument) })
 		}
 	}
 	return graph
 }
 
+// buildLoggedGraph omits the unlisted arguments of resources.
+func (p *Plan) buildLoggedGraph() referenceGraph {
+	return p.buildGraph(func(argument string) bool {
+		return listedAttributes[argument] || policyAttributes[argument] || slices.Contains(indirectArguments, argument)
+	})
+}
+
+// buildStructureGraph omits all arguments of resources. A secret can determine the structure of an attribute only if that is marked or is a copy.
+func (p *Plan) buildStructureGraph() referenceGraph {
+	return p.buildGraph(func(string) bool { return false })
+}
+
 // listUnlistedInputs returns the references that buildLoggedGraph removes from the resource that r reads, and that can determine r.attribute.
-// A selected value has no mark, so listUnmarkedCopies does not find its copies.
+// A selected value has no mark, so listUnmarkedCopies does not find its copies. Each argument counts, except that
+// a listed attribute, an ID or an ARN of a managed AWS resource has only the argument of its own name and those in the resource's identifiers.
 func (p *planMapper) listUnlistedInputs(r sourceReference) []sourceReference {
 	if p.declarations.resources[r.target] == nil {
 		return nil
 	}
-	names := strings.Split(r.target, ".")
-	isAWS := strings.HasPrefix(names[len(names)-2], "aws_")
-	isManaged := len(names) < 3 || names[len(names)-3] != "data"
-	return slices.DeleteFunc(slices.Clone(p.declarations.references[r.target]), func(input sourceReference) bool {
-		switch {
-		case !isAWS || input.argument == r.attribute:
-			return false
-		case inertAttributes[input.argument] && isManaged:
-			return true
-		}
-		return isManaged && r.attribute != "" && !p.getIdentifierArguments()[r.target+"."+input.argument]
+	inputs := slices.Clone(p.declarations.references[r.target])
+	if !strings.HasPrefix(trimModules(r.target), "aws_") || !listedAttributes[r.attribute] && !isIdentifierName(r.attribute) {
+		return inputs
+	}
+	return slices.DeleteFunc(inputs, func(input sourceReference) bool {
+		return input.argument != r.attribute && (inertAttributes[input.argument] || !p.getIdentifierArguments()[r.target+"."+input.argument])
 	})
 }
 
@@ -146,26 +161,39 @@ func (p *planMapper) isSensitiveOperand(r sourceReference) bool {
 	return !strings.HasPrefix(r.declaration, "provider::") && p.isSensitiveReference(r)
 }
 
-// checkSelectors returns ErrSensitiveValue if a listed argument or an instance key of the resource can depend on a sensitive selector.
-func (m *resourceMapper) checkSelectors() error {
-	if !m.plan.hasDeclarations() {
-		return m.checkHiddenSelectors()
-	}
-	var origin sourceReference
-	graph, isFound, isVisited := m.plan.getLoggedGraph(), false, map[string]bool{}
-	for pending := m.listLoggedReferences(m.isLoggedArgument); len(pending) > 0 && !isFound; {
+// findSensitiveSelector returns a sensitive value that is in a selector to which one of pending leads.
+func (p *planMapper) findSensitiveSelector(pending []sourceReference) (origin sourceReference, isFound bool) {
+	isVisited := map[string]bool{}
+	for len(pending) > 0 && !isFound {
 		var inputs []sourceReference
-		_, isFound = graph.findReference(pending, func(r sourceReference) (isSensitive bool) {
+		_, isFound = p.getLoggedGraph().findReference(pending, func(r sourceReference) (isSensitive bool) {
 			if !isVisited[r.getAddress()] {
-				isVisited[r.getAddress()], inputs = true, append(inputs, m.plan.listUnlistedInputs(r)...)
+				isVisited[r.getAddress()], inputs = true, append(inputs, p.listUnlistedInputs(r)...)
 			}
-			if r.isSelector {
-				origin, isSensitive = graph.findReference([]sourceReference{r}, m.plan.isSensitiveOperand)
+			switch r.selector {
+			case valueSelector:
+				origin, isSensitive = p.getLoggedGraph().findReference([]sourceReference{r}, p.isSensitiveOperand)
+			case structureSelector:
+				origin, isSensitive = p.getStructureGraph().findReference([]sourceReference{r}, p.isSensitiveOperand)
+			case noSelector:
 			}
 			return isSensitive
 		})
 		pending = inputs
 	}
+	return origin, isFound
+}
+
+// checkSelectors returns ErrSensitiveValue if a listed argument or an instance key of the resource can depend on a sensitive selector.
+func (m *resourceMapper) checkSelectors() error {
+	if !m.plan.hasDeclarations() {
+		if name := m.findHiddenSelector(m.isLoggedArgument); name != "" {
+			return fmt.Errorf("attribute %s can depend on %s, which is %w; %s, or list the value or its origins in the root output %s",
+				name, m.plan.findSensitiveInput(), ErrSensitiveValue, savedPlanAdvice, publicOutput)
+		}
+		return nil
+	}
+	origin, isFound := m.plan.findSensitiveSelector(m.listLoggedReferences(m.isLoggedArgument))
 	if !isFound {
 		return nil
 	}
@@ -173,12 +201,31 @@ func (m *resourceMapper) checkSelectors() error {
 		"list its origin in the root output %s", origin.getOrigin(), ErrSensitiveValue, publicOutput)
 }
 
-// checkHiddenSelectors is checkSelectors for the JSON alone, which has only the references of an argument, and none of a local value.
-func (m *resourceMapper) checkHiddenSelectors() error {
+// mayDependOnSelector reports whether a reference of the resource that satisfies isSelected can lead to a sensitive selector.
+func (m *resourceMapper) mayDependOnSelector(isSelected func(sourceReference) bool) bool {
+	if !m.plan.hasDeclarations() {
+		return m.findHiddenSelector(func(name string) bool { return isSelected(sourceReference{argument: name}) }) != ""
+	}
+	_, isFound := m.plan.findSensitiveSelector(m.selectReferences(isSelected))
+	return isFound
+}
+
+// findSensitiveInput returns the origin of a sensitive value that an expression can read, or "".
+func (p *planMapper) findSensitiveInput() string {
+	for _, value := range p.sensitiveValues {
+		if !strings.HasPrefix(value.origin, "output.") {
+			return value.origin
+		}
+	}
+	return ""
+}
+
+// findHiddenSelector returns an argument that satisfies isSelected and can depend on a sensitive selector, or "".
+// It is for the JSON alone, which has only the references of an argument, and none of a local value.
+func (m *resourceMapper) findHiddenSelector(isSelected func(argument string) bool) string {
 	configured := m.plan.findConfiguration(m.resource.Address)
-	index := slices.IndexFunc(m.plan.sensitiveValues, func(v sensitiveValue) bool { return !strings.HasPrefix(v.origin, "output.") })
-	if configured == nil || index < 0 {
-		return nil
+	if configured == nil || m.plan.findSensitiveInput() == "" {
+		return ""
 	}
 	mayBeSensitive := func(reference any) bool {
 		names := strings.Split(instanceKey().ReplaceAllString(fmt.Sprint(reference), ""), ".")
@@ -187,10 +234,9 @@ func (m *resourceMapper) checkHiddenSelectors() error {
 		return isIndirect || slices.ContainsFunc(m.plan.sensitiveValues, func(v sensitiveValue) bool { return v.origin == address })
 	}
 	for _, name := range slices.Sorted(maps.Keys(configured.Expressions)) {
-		if m.isLoggedArgument(name) && slices.ContainsFunc(listElements(findValue(configured.Expressions[name], "references")), mayBeSensitive) {
-			return fmt.Errorf("attribute %s can depend on %s, which is %w; %s, or list the value or its origins in the root output %s",
-				name, m.plan.sensitiveValues[index].origin, ErrSensitiveValue, savedPlanAdvice, publicOutput)
+		if isSelected(name) && slices.ContainsFunc(listElements(findValue(configured.Expressions[name], "references")), mayBeSensitive) {
+			return name
 		}
 	}
-	return nil
+	return ""
 }

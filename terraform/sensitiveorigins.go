@@ -37,7 +37,7 @@ func (r sourceReference) getOrigin() string {
 
 // isSensitiveReference reports whether r reads a sensitive value of any length, or a part of one, that is not declared public.
 func (p *planMapper) isSensitiveReference(r sourceReference) bool {
-	if (r.isMarked || strings.Contains("."+r.target, ".ephemeral.")) && !p.isPublicOrigin(r.getOrigin()) {
+	if (r.isMarked || strings.HasPrefix(trimModules(r.target), "ephemeral.")) && !p.isPublicOrigin(r.getOrigin()) {
 		return true
 	}
 	return slices.ContainsFunc(p.sensitiveValues, func(v sensitiveValue) bool {

@@ -258,8 +258,8 @@ func TestDataSourceWithoutValuesCountsOnlyIfItCanHaveReturnedACopy(t *testing.T)
 		previousState, name              string
 		hasSecret, isPostponed, isLogged bool
 	}{
-		{"{}", "var.public", true, false, true}, {"{}", "var.a", true, false, false}, {previousState, "var.public", false, false, false},
-		{previousState, "var.public", true, true, true}, {previousState, "var.a", true, true, false},
+		{"{}", "var.public", false, false, true}, {"{}", "var.public", true, false, false}, {"{}", "var.a", true, false, false}, {previousState, "var.public", false, false, false},
+		{previousState, "var.public", false, true, true}, {previousState, "var.public", true, true, false}, {previousState, "var.a", true, true, false},
 		{"", "var.public", false, false, true}, {"", "var.public", true, false, false},
 	} {
 		resources := []string{formatResource("aws_sns_topic.a", "delete", `"name":"contract"`, "")}

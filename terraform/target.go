@@ -49,6 +49,9 @@ func (r resourceIdentity) getModuleInstance() string {
 	return strings.TrimSuffix(moduleInstance().FindString(r.Address), ".")
 }
 
+// trimModules returns address without the modules that contain its block. A module can have a name such as data or ephemeral.
+func trimModules(address string) string { return address[len(moduleInstance().FindString(address)):] }
+
 // findConfiguration returns nil for a resource that the configuration no longer has.
 func (p *Plan) findConfiguration(address string) *resourceConfiguration {
 	return p.configuredResources[instanceKey().ReplaceAllString(address, "")]
