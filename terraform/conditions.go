@@ -95,6 +95,9 @@ func parseLatestTime(values []string) (latest time.Time) {
 func (c conditions) coversConditions(other conditions) bool {
 	for test, values := range c.tests {
 		operator, key, _ := strings.Cut(test, " ")
+		if other.impliesStrictBound(operator, key, values) {
+			continue
+		}
 		wider, narrower := values, other.findImplyingValues(operator, key)
 		if narrower == nil {
 			return false
@@ -130,6 +133,21 @@ func (c conditions) isCoveredByUnion(alternatives []conditions, maxCases int) bo
 		}
 	}
 	return false
+}
+
+// strictBoundOperator captures an operator such as NumericLessThan, and its suffix IfExists.
+var strictBoundOperator = compileLazily(`^((?:Numeric|Date)(?:Less|Greater)Than)(IfExists)?$`)
+
+// impliesStrictBound reports whether c has the inclusive form of operator on key, and each of its values is strictly within one of bounds.
+func (c conditions) impliesStrictBound(operator, key string, bounds []string) bool {
+	groups := strictBoundOperator().FindStringSubmatch(operator)
+	if groups == nil {
+		return false
+	}
+	values := c.findImplyingValues(groups[1]+"Equals"+groups[2], key)
+	return len(values) > 0 && !slices.ContainsFunc(values, func(value string) bool {
+		return !slices.ContainsFunc(bounds, func(bound string) bool { return bound != value && coversOperand(operator, bound, value) })
+	})
 }
 
 // findImplyingValues returns the values of a test on key that has operator, or a stricter form of it.

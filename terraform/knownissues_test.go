@@ -50,18 +50,9 @@ func TestPublicValueThatEqualsASecretIsLogged(t *testing.T) {
 
 // The shipped policy refuses an access.grant without an expiry, and operators cannot approve a refusal.
 func TestNarrowingToAnotherConditionOperatorIsNoNewGrant(t *testing.T) {
-	checkNarrowing := func(operator string) error {
-		formatValues := func(operator, limit string) string {
-			return formatRolePolicy(`{"Effect":"Allow","Action":"s3:GetObject","Resource":"*","Condition":{"` + operator + `":{"aws:MultiFactorAuthAge":` + limit + `}}}`)
-		}
-		update := `"actions":["update"],"before":` + formatValues("NumericLessThan", "3600") + `,"after":` + formatValues(operator, "600")
-		if action := listChanges(t, formatPlan("aws_iam_role_policy", update))[0].GetAction(); action == "access.grant" {
-			return errors.New("the narrowing maps to " + action)
-		}
-		return nil
-	}
-	require.NoError(t, checkNarrowing("NumericLessThan"))
-	knownbug.ExpectFailure(t, "V5-351", checkNarrowing("NumericLessThanEquals"), "maps to access.grant")
+	const condition = `"StringNotEquals":{"aws:RequestedRegion":"us-east-1"}`
+	require.NoError(t, checkNarrowing(t, condition, `"StringNotEquals":{"aws:RequestedRegion":["us-east-1","us-east-2"]}`))
+	knownbug.ExpectFailure(t, "V5-351", checkNarrowing(t, condition, `"StringEquals":{"aws:RequestedRegion":"eu-west-1"}`), "maps to access.grant")
 }
 
 // The removed block had name = local.names[var.a]. The state has no mark, and the plan has no trace of that index.

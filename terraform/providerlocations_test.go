@@ -57,3 +57,21 @@ func TestJSONAloneDoesNotLogARegionThatCanDeriveFromASecret(t *testing.T) {
 		checkSensitiveError(t, err, isRefused, reference)
 	}
 }
+
+// V5-422.
+func TestAccountThatASecretSelectsIsNotLogged(t *testing.T) {
+	text := addSensitiveVariable(formatResources(formatResource("aws_sns_topic.a", "delete", `"arn":"arn:aws:sns:r:`+otherAccount+`:alerts"`, "")), "tenant-bravo")
+	for arguments, isRefused := range map[string]bool{
+		"assume_role { role_arn = local.roles[var.a] }": true, "profile = var.a": true, "allowed_account_ids = [local.accounts[var.a]]": true,
+		"dynamic \"assume_role\" {\nfor_each = [var.a]\ncontent { role_arn = assume_role.value }\n}": true,
+		"assume_role {\nrole_arn = var.public\nexternal_id = var.a\n}":                               false,
+	} {
+		source := "provider \"aws\" {\n" + arguments + "\n}"
+		_, err := readSavedPlan(t, text, source).ListChanges(nil)
+		checkSensitiveError(t, err, isRefused, arguments)
+		require.Value(readSavedPlan(t, addMembers(text, `"output_changes":{"declog_public":{"after":["`+otherAccount+`"]}}`), source).ListChanges(nil))
+	}
+	_, err := parsePlan(strings.Replace(text, `"root_module":{`,
+		`"provider_config":{"aws":{"name":"aws","expressions":{"assume_role":[{"role_arn":{"references":["var.a"]}}]}}},"root_module":{`, 1)).ListChanges(nil)
+	checkSensitiveError(t, err, true, "the JSON alone")
+}
