@@ -339,11 +339,11 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-411](v5-411-same-bucket-name-in-another-cloud.md) | Closed | a backup under the same bucket name in another cloud is refused |
 | [V5-440](v5-440-replayed-failure-closes-claim.md) | Closed | a replayed failure let a withdrawal close a claim whose holder was writing |
 | [V5-412](v5-412-backlog-omits-rationales.md) | Open | a backlog of the judges makes votes omit their rationales |
-| [V5-420](v5-420-remaining-copies-and-selectors.md#v5-420) | Open | a fallback of `try` shows that a template has failed on a secret |
-| [V5-421](v5-420-remaining-copies-and-selectors.md#v5-421) | Open | an encoded copy from a postponed or disabled data source is logged |
-| [V5-422](v5-420-remaining-copies-and-selectors.md#v5-422) | Open | a selected value is logged through `tags_all` or a provider's region |
-| [V5-423](v5-420-remaining-copies-and-selectors.md#v5-423) | Open | `can` shows whether a decoded secret has a member |
-| [V5-424](v5-420-remaining-copies-and-selectors.md#v5-424) | Open | a splat, a module name, a policy document or a disabled remote state gets a plan refused |
+| [V5-420](v5-420-template-fails-on-secret.md) | Closed | a fallback of `try` showed that a template had failed on a secret |
+| [V5-421](v5-421-data-source-without-values.md) | Closed | a copy from a postponed, disabled or removed data source was logged |
+| [V5-422](v5-422-selected-value-in-other-attributes.md) | Closed | a selected value was logged through `tags_all`, an ARN or a provider's region |
+| [V5-423](v5-423-can-tests-member-of-secret.md) | Closed | `can` showed whether a decoded secret had a member |
+| [V5-424](v5-424-harmless-selectors-refused.md) | Open | a policy document or a disabled remote state gets a plan refused |
 
 ## The open bugs of release 0.3
 

@@ -32,4 +32,13 @@ Such an absent source now counts as a copy for that object, except a data source
   Such a block now counts if its references lead to a sensitive value, or if the saved plan's previous state has an instance and the plan reads none. With the JSON alone, it counts if the plan has a sensitive value (`TestDataSourceWithoutValuesCountsOnlyIfItCanHaveReturnedACopy`).
 
 **Also open.** That tester saw the deletion of a name that a sensitive key had selected (V5-301) log the name. The index leaves with the block, so the plan equals that of a public name beside any sensitive variable. The expected failure is `TestOldNameThatASensitiveKeySelectedIsNotLogged`.
-An encoded copy from a data source with public arguments is missed too if that source is postponed, or was disabled in an earlier run ([V5-421](v5-420-remaining-copies-and-selectors.md#v5-421)).
+[V5-421](v5-421-data-source-without-values.md) has narrowed the exception for data sources without values.
+
+## Why the remainder has no fix in the gate
+
+Take two histories. In one, `name = local.names[var.secret]` or `name = var.secret` gave the object its name. In the other, a constant gave it the same name. Then the block is removed. For `name = var.secret`, the variable is removed too, and a failed write has dropped the mark.
+The state records neither expressions nor dependencies on variables and local values. So both histories give the same state, configuration and plan, and no function of these can log the name in one and hide it in the other.
+
+The gate has no other input. A record of origins in the log would cover only objects that were created through the gate, and it refuses to create these. Hence a fix must hide every old identifier that nobody has declared public.
+A `data.delete` and the removal of a rule must name their object, because the evidence, the judges and the restrictions refer to that name. So each of them would be an error until it is declared, in every configuration, which ends the promise that deletions are mapped and judged.
+That refusal is possible, so this is an open bug and not a limit. It would move the judgment to the author of the declaration, who can already avoid the leak by deleting the resource while its block and its secret are in the plan.

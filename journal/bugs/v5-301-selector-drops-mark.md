@@ -19,6 +19,6 @@ The JSON alone lacks local values. If it has a sensitive value, an argument that
 - A selected name was logged after it passed through an unlisted argument of a data source. The search skipped those arguments, because a comparison finds the copies of a marked value, but a selected value has no mark.
   It now follows each argument that can determine the attribute that is read. For a managed AWS resource, that is the argument of the same name and those in its ID or ARN (`TestSelectedValueIsNotLoggedThroughAnUnlistedArgument`).
 - `try(yamldecode(templatefile(...)), {})` was an error without any secret, because a template can call `sensitive` itself. If the argument of `try` or `can` only decodes a template, only the template's arguments count now. A provider's function counts only through its arguments (`TestTryOfADecodedTemplateIsRefusedOnlyWithASensitiveArgument`).
-  Exempting templates everywhere would reopen the leak for a key that a template marks. So an index or another computed argument that uses a template's result still needs `templatefile()` in `declog_public`. A fallback can reveal that a template has failed on a secret that it reads itself ([V5-420](v5-420-remaining-copies-and-selectors.md#v5-420)).
+  Exempting templates everywhere would reopen the leak for a key that a template marks. The exception for a decoded template leaked too, and was deleted with its test ([V5-420](v5-420-template-fails-on-secret.md)).
 
-The deletion of a selected name is a part of [L17](l17-old-name-from-secret.md). Other leaks and wrong refusals are open as [V5-422 to V5-424](v5-420-remaining-copies-and-selectors.md#v5-422).
+The deletion of a selected name is a part of [L17](l17-old-name-from-secret.md). Later finds are [V5-422](v5-422-selected-value-in-other-attributes.md), [V5-423](v5-423-can-tests-member-of-secret.md), which ended the exception for a plain reference, and [V5-424](v5-424-harmless-selectors-refused.md).
