@@ -38,6 +38,7 @@ Such an absent source now counts as a copy for that object, except a data source
 
 Take two histories. In one, `name = local.names[var.secret]` or `name = var.secret` gave the object its name. In the other, a constant gave it the same name. Then the block is removed. For `name = var.secret`, the variable is removed too, and a failed write has dropped the mark.
 The state records neither expressions nor dependencies on variables and local values. So both histories give the same state, configuration and plan, and no function of these can log the name in one and hide it in the other.
+With OpenTofu, a selected and a constant name gave the same plan and state, apart from random IDs and the time.
 
 The gate has no other input. A record of origins in the log would cover only objects that were created through the gate, and it refuses to create these. Hence a fix must hide every old identifier that nobody has declared public.
 A `data.delete` and the removal of a rule must name their object, because the evidence, the judges and the restrictions refer to that name. So each of them would be an error until it is declared, in every configuration, which ends the promise that deletions are mapped and judged.
