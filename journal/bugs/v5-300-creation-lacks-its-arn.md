@@ -2,11 +2,19 @@
 
 **Found by** a model that fixed [L11](l11-exempt-change-and-evidence.md), by reading the code.
 
-**Symptom.** The approved creation of a topic affects only its Terraform address, so evidence that depends on the topic's ARN stays valid. A unit test shows the names; no cluster was run.
+**Symptom.** The approved creation of a topic affects only its Terraform address, so evidence that depends on the topic's ARN stays valid. With OpenTofu and a development cluster, a deletion whose evidence depended on that ARN passed the gate after the creation.
 
 **Cause.** A plan has the ARN of a new object as unknown, and only a table of types can build it from the arguments.
 
 **Fix, in part.** The table has buckets, principals, functions, log groups, tables, repositories, streams, secrets and queues.
 
-**Open.** A wildcard for all other types would be sound, and was rejected on paper. Each creation would outdate all dependent evidence in the log, and under `declog apply` its open claim would block the deferred rules and grants of its own plan.
+**Failed attempt.** The ledger compares fingerprints of exact names, and the only key that every reader has is that of a wildcard. So without a change of the protocol, a wildcard is the one rule that covers all types.
+It was built for each creation whose ARN, or outside AWS whose ID, is unknown and not in the table. It blocked that deletion. It also blocked two harmless changes that pass without it:
+
+- a deletion in another plan, whose evidence depended on an unrelated ARN;
+- a deferred public rule of the topic's own plan, which had to wait for the result of its own run, so that `declog apply` exited with 1.
+
+By the rules of the ledger, every claim in the log with a dependency would likewise wait during each such creation, and for one to two execution windows after a failed one. No shipped attestor reports the absence of a cloud object favorably, so the attempt was dropped as worse than the bug.
+
+**Open.** A narrower fix needs a further key on the reader's side, in the evidence summary and so in the protocol: for example the last segment of each dependency, which a creation would write for its name. It still needs a wildcard for a type whose name is not logged. It was not tried.
 The expected failure is `TestCreationOfATopicAffectsItsARN`.
