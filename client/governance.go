@@ -49,7 +49,7 @@ func (c *Client) fetchGovernance(ctx context.Context, request *pb.GetConfigurati
 		if err != nil {
 			return governanceAnswer{}, newVerificationError("%w", err)
 		}
-		if known := c.GetLatestEpoch().GetEpoch(); log.GetEpoch() < known && !allowsEarlierEpoch {
+		if known := c.GetLatestEpoch().GetEpoch(); log.GetEpoch() < known && !allowsEarlierEpoch && !c.isReadOnly(ctx, target) {
 			return governanceAnswer{}, connect.NewError(connect.CodeUnavailable, fmt.Errorf("validator has a configuration of epoch %d, expected %d", log.GetEpoch(), known))
 		}
 		return governanceAnswer{response, log}, nil
@@ -71,6 +71,12 @@ func (c *Client) fetchGovernance(ctx context.Context, request *pb.GetConfigurati
 			return governance.State{}, fmt.Errorf("%w; %w on the configuration or the suspensions", ctx.Err(), errNoAgreement)
 		}
 	}
+}
+
+// isReadOnly reports whether target states that it serves a backup, whose epoch can precede that of the validators' keys.
+func (c *Client) isReadOnly(ctx context.Context, target *endpoint) bool {
+	status, err := c.fetchStatus(ctx, target)
+	return err == nil && status.GetReadOnly()
 }
 
 // SubmitAction returns the verified entry of a governance action. It needs the operator role. Repeating it is safe.

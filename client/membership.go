@@ -28,6 +28,8 @@ type Survey struct {
 	Epoch *genesis.Log
 	// Statuses is parallel to its validators. An element is nil if that validator gave no answer in this epoch.
 	Statuses []*pb.GetStatusResponse
+	// backupStatuses is parallel too, and holds the answers of validators that serve a backup of an earlier epoch.
+	backupStatuses []*pb.GetStatusResponse
 	// releasedNames and dispersedNames are departed validators. A departureTracker sets them.
 	releasedNames, dispersedNames []string
 }
@@ -47,14 +49,28 @@ func (c *Client) collectSurvey(ctx context.Context, minGracePeriod time.Duration
 	if c.GetLatestEpoch() != epoch { // The endpoints have changed.
 		return c.collectSurvey(ctx, minGracePeriod)
 	}
-	survey := Survey{Epoch: epoch, Statuses: make([]*pb.GetStatusResponse, len(epoch.Validators))}
+	survey := Survey{Epoch: epoch, Statuses: make([]*pb.GetStatusResponse, len(epoch.Validators)), backupStatuses: make([]*pb.GetStatusResponse, len(epoch.Validators))}
 	for _, answer := range answers {
 		status := answer.Value
-		if index, isFound := epoch.FindValidatorByName(status.GetValidator()); isFound && status.GetEpoch() == epoch.GetEpoch() {
+		switch index, isFound := epoch.FindValidatorByName(status.GetValidator()); {
+		case !isFound:
+		case status.GetEpoch() == epoch.GetEpoch():
 			survey.Statuses[index] = status
+		case status.GetEpoch() < epoch.GetEpoch() && status.GetReadOnly():
+			survey.backupStatuses[index] = status
 		}
 	}
 	return survey
+}
+
+// ListHistoryStatuses is Statuses with the answers of validators that serve a backup of an earlier epoch.
+// Those describe the stored entries, but not the state of the current committee.
+func (s Survey) ListHistoryStatuses() []*pb.GetStatusResponse {
+	statuses := slices.Clone(s.Statuses)
+	for index, status := range s.backupStatuses {
+		statuses[index] = cmp.Or(statuses[index], status)
+	}
+	return statuses
 }
 
 // FindIncomplete returns the validators that did not report that they are ready and hold all history.

@@ -17,8 +17,9 @@ import (
 // ErrRedacted means that operators have redacted an item that the answer would hold. The client has verified the redaction.
 var ErrRedacted = errors.New("evidence is redacted")
 
-// errUnverifiableRedaction is no ErrRedacted, so an audit counts it as a failure.
-var errUnverifiableRedaction = errors.New("the redaction cannot be verified")
+// ErrUnverifiableRedaction means that the validators withhold evidence for a redaction whose entry they lack, as a read-only backup does.
+// It is no ErrRedacted, so an audit counts it as a failure.
+var ErrUnverifiableRedaction = errors.New("the redaction cannot be verified")
 
 // RedactionError is an ErrRedacted with the verified redaction that caused it.
 type RedactionError struct {
@@ -48,7 +49,7 @@ func (c *Client) confirmRedaction(ctx context.Context, refusal error, request *p
 	}
 	redaction, err := c.GetByIndex(ctx, redacted.GetRedactionIndex())
 	if errors.Is(err, ErrNotFound) {
-		return &unverifiedError{kind: errUnverifiableRedaction, text: fmt.Sprintf(
+		return &unverifiedError{kind: ErrUnverifiableRedaction, text: fmt.Sprintf(
 			"validators report that the evidence of entry %d is redacted by entry %d, which they lack, as a read-only backup from before that entry does",
 			request.GetIndex(), redacted.GetRedactionIndex())}
 	}

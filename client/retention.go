@@ -5,7 +5,7 @@ import "slices"
 // GetFirstRetainedIndex returns the highest index below which more than f validators report that retention has deleted all entries.
 func (s Survey) GetFirstRetainedIndex() uint64 {
 	var claims []uint64
-	for _, status := range s.Statuses {
+	for _, status := range s.ListHistoryStatuses() {
 		claims = append(claims, status.GetArchive().GetFirstRetainedIndex())
 	}
 	slices.Sort(claims)

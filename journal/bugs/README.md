@@ -344,6 +344,9 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-422](v5-422-selected-value-in-other-attributes.md) | Closed | a selected value was logged through `tags_all`, an ARN or a provider's region |
 | [V5-423](v5-423-can-tests-member-of-secret.md) | Closed | `can` showed whether a decoded secret had a member |
 | [V5-424](v5-424-harmless-selectors-refused.md) | Open | a policy document or a disabled remote state gets a plan refused |
+| [V5-482](v5-482-backup-unreadable-after-rotation.md) | Closed | after a key rotation, commands failed on an earlier read-only backup |
+| [V5-483](v5-483-no-anchor-before-first-seal.md) | Closed | a backup served an item that was redacted before the first seal |
+| [V5-484](v5-484-export-stops-at-later-redaction.md) | Closed | the export of a backup stopped at a later redaction |
 
 ## The open bugs of release 0.3
 

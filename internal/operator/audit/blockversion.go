@@ -12,7 +12,7 @@ import (
 // No receipt says so, so it takes the answer of the majority of the endpoints that have the entry.
 func isFromVersion(ctx context.Context, cluster *client.Client, entry *pb.Entry, getFirstHeight func(*pb.GetStatusResponse) uint64) (bool, error) {
 	balance := 0
-	for _, status := range cluster.SurveyValidators(ctx).Statuses {
+	for _, status := range cluster.SurveyValidators(ctx).ListHistoryStatuses() {
 		switch firstHeight := getFirstHeight(status); {
 		case status.GetLogSize() <= entry.GetIndex():
 		case firstHeight != 0 && firstHeight <= entry.GetHeight():

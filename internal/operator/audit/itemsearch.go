@@ -64,7 +64,7 @@ type manifestSource interface {
 // isReportedLost reports whether more than f validators have index among their lost entries.
 func isReportedLost(survey client.Survey, index uint64) bool {
 	reportCount := 0
-	for _, status := range survey.Statuses {
+	for _, status := range survey.ListHistoryStatuses() {
 		if slices.ContainsFunc(status.GetArchive().GetLostEntries(), func(lost *pb.IndexRange) bool { return lost.GetFirst() <= index && index < lost.GetEnd() }) {
 			reportCount++
 		}

@@ -113,7 +113,7 @@ func (e *Exclusion) RecountDecision(decision *verify.Decision, getManifest func(
 		}
 		if len(remaining) > 0 && manifest == nil {
 			var err error
-			if manifest, err = getManifest(); errors.Is(err, client.ErrRedacted) {
+			if manifest, err = getManifest(); errors.Is(err, client.ErrRedacted) || errors.Is(err, client.ErrUnverifiableRedaction) {
 				endorsers, recount.Obligations = validatorset.Set{}, append(recount.Obligations, obligation.GetName())
 				continue
 			} else if err != nil {

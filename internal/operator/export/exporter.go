@@ -152,6 +152,8 @@ func fetchRows(ctx context.Context, decision *verify.Decision, getManifest func(
 		return buildRows(decision, manifest, evidenceListed), nil
 	case errors.Is(err, client.ErrRedacted):
 		return buildRows(decision, nil, evidenceRedacted), nil
+	case errors.Is(err, client.ErrUnverifiableRedaction):
+		return buildRows(decision, nil, evidenceWithheld), nil
 	case errors.Is(err, audit.ErrLostEvidence):
 		return buildRows(decision, nil, evidenceLost), nil
 	default:

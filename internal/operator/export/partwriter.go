@@ -95,7 +95,7 @@ func (w *partWriter) addEntry(rows entryRows) error {
 }
 
 func isUnlisted(evidenceState string) bool {
-	return evidenceState == evidenceRedacted || evidenceState == evidenceLost
+	return evidenceState == evidenceRedacted || evidenceState == evidenceWithheld || evidenceState == evidenceLost
 }
 
 func (w *partWriter) publish(logID string, sign signFunc) error {

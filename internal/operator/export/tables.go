@@ -16,7 +16,7 @@ import (
 const decisionsFile, votesFile, itemsFile = "decisions.parquet", "votes.parquet", "items.parquet"
 
 // The values of decisionRow.Evidence. It is empty for an entry that is no decision.
-const evidenceListed, evidenceRedacted, evidenceLost = "listed", "redacted", "lost"
+const evidenceListed, evidenceRedacted, evidenceWithheld, evidenceLost = "listed", "redacted", "withheld", "lost"
 
 // decisionRow is one entry of any kind.
 type decisionRow struct {

@@ -51,9 +51,6 @@ type anchorVersion struct {
 }
 
 func getAnchorVersion(e *environment.Environment, catalog format.Catalog) anchorVersion {
-	if len(catalog) == 0 {
-		return anchorVersion{}
-	}
 	firstNumber, _ := catalog.GetFirstRetained()
 	redactions := e.Store.GetRedactions().GetList()
 	return anchorVersion{firstNumber, catalog.GetSealedCount(), len(redactions.GetItemDigests()), len(redactions.GetBundles())}
@@ -90,12 +87,13 @@ func (w *AnchorWriter) UpdateAnchor(certificate *pb.QuorumCertificate, lacksObje
 		w.checkAt = min(w.checkAt, now+environment.RetryDelay)
 	}
 	epoch := certificate.GetHeader().GetEpoch()
-	isCurrent := w.IsCurrent() && w.epoch == epoch
-	if w.isBusy || len(catalog) == 0 || certificate == nil || format.GetCertifiedSize(certificate) < catalog.GetEnd().Index || (isCurrent || w.hasFailed) && now < w.checkAt {
+	version := getAnchorVersion(w.env, catalog)
+	isCurrent := w.version == version && w.epoch == epoch
+	if w.isBusy || version == (anchorVersion{}) || certificate == nil || format.GetCertifiedSize(certificate) < catalog.GetEnd().Index || (isCurrent || w.hasFailed) && now < w.checkAt {
 		return
 	}
 	w.isBusy = true
-	key, version, digest := w.env.FormatSealedAnchorKey(), getAnchorVersion(w.env, catalog), w.digest
+	key, digest := w.env.FormatSealedAnchorKey(), w.digest
 	var err error
 	w.env.Scheduler.RunJob(runloop.PoolArchive, func() {
 		if isCurrent {
