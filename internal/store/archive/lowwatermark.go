@@ -27,6 +27,9 @@ type lowWatermark struct {
 	// toleratesLosses reports whether each of the segments survives the loss of t holders.
 	toleratesLosses func(segments format.NumberRange) bool
 
+	// updateEvictionLimit restricts eviction to the history whose objects were just read.
+	updateEvictionLimit func()
+
 	// index is the end of the sealed entries that are older than the idempotency window.
 	index     uint64
 	isReading bool
@@ -104,6 +107,7 @@ func (w *lowWatermark) releaseHistory(state State, archived storage.Position, ke
 	// A suspension of eviction must not end the pause of an overflowed window, because catching up would add the whole pause to it.
 	w.env.Store.SetAwaitsBucket(usage.KeepsIrreplaceable && usage.UsedBytes > usage.LimitBytes && w.env.Store.KeepsSealedBelow(irreplaceableHeight))
 	w.isColdTierReadable = w.areReadableFrom(w.env.Store.GetWindowUsage().FirstIndex)
+	w.updateEvictionLimit()
 	w.env.Store.SuspendEviction(keepsAll || !w.isColdTierReadable)
 	if w.isReading || w.index >= sealed.Index {
 		return

@@ -41,6 +41,7 @@ type server struct {
 	quotas, repairQuotas []readQuota
 	serveFingerprint     func(request *pb.SegmentReadRequest, done func(fingerprint []byte, readBytes int))
 	hasLostRows          func(segmentNumber uint64) bool
+	recheckObject        func(segmentNumber uint64)
 	indexer              *index.Indexer
 	// readHotUnit answers a request with from_hot_tier. It passes done the content, or nil.
 	readHotUnit   func(request *pb.SegmentReadRequest, done func([]byte))
@@ -145,7 +146,13 @@ func (s *server) ServeRead(peer int, request *pb.SegmentReadRequest, respond fun
 	case request.GetFromSupplement():
 		scheduler.RunJob(runloop.PoolArchive, func() { response.Data, _ = s.readSupplement(request) }, finish)
 	default: // The requester treats every cause of an empty response alike.
-		scheduler.RunJob(runloop.PoolArchive, func() { response.Data, response.ShardIndex, _ = s.readRange(request) }, finish)
+		var err error
+		scheduler.RunJob(runloop.PoolArchive, func() { response.Data, response.ShardIndex, err = s.readRange(request) }, func() {
+			if err != nil && request.GetLength() == repair.PresenceReadLength {
+				s.recheckObject(request.GetNumber())
+			}
+			finish()
+		})
 	}
 }
 

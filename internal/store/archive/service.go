@@ -76,13 +76,14 @@ func NewService(config environment.Config, progress *pb.ArchiveProgress) *Servic
 	unmonitoredReaders := s.readers.CloneWithFetcher(s.fetcher)
 	s.server.oldRationales, s.server.readHotUnit = oldrationales.NewStore(unmonitoredReaders, s.fetcher), s.repairer.ServeHotUnit
 	s.server.serveFingerprint, s.server.hasLostRows = s.repairer.ServeFingerprint, s.repairer.HasLostRows
+	s.server.recheckObject = s.repairer.Eviction.RecheckObject
 	s.converter = oldrationales.NewConverter(s.server.oldRationales, s.repairer.Losses, progress)
 	s.departures = oldrationales.NewDepartures(s.server.oldRationales, s.repairer.Losses, progress)
 	s.server.oldTexts, s.server.oldVotes = oldrationales.NewTextServer(s.server.oldRationales, progress), oldrationales.NewVoteConfirmer(s.server.oldRationales)
 	s.sealer = seal.NewSealer(s.repairer.Readers, s.writer, s.repairer.Losses, s.repairer.RequestRestore, progress.GetNextSegment())
 	s.lowWatermark = &lowWatermark{
 		env: env, readers: s.readers, areReadable: s.repairer.Availability.AreReadable, unmonitoredReaders: unmonitoredReaders,
-		toleratesLosses: s.repairer.Availability.ToleratesLosses,
+		toleratesLosses: s.repairer.Availability.ToleratesLosses, updateEvictionLimit: s.repairer.Eviction.UpdateLimit,
 	}
 	s.indexer = index.NewIndexer(env, read.NewIndexSource(unmonitoredReaders, s.fetcher))
 	s.readers.Index, s.server.indexer = s.indexer.Index, s.indexer

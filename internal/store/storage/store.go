@@ -103,6 +103,7 @@ type Store struct {
 	sizeSamples         []sizeSample
 	archived            Position
 	irreplaceableHeight uint64
+	evictionLimit       *Position // nil before the first SetEvictionLimit
 	isEvictionSuspended bool
 	awaitsBucket        bool
 	rationaleQueue      rationaleQueue

@@ -130,6 +130,32 @@ func (s *Store) SuspendEviction(isSuspended bool) {
 	s.isEvictionSuspended = isSuspended
 }
 
+// SetEvictionLimit keeps each partition whose history is not within limit.
+func (s *Store) SetEvictionLimit(limit Position) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.evictionLimit = &limit
+}
+
+// EvictionCandidate is the history from Start to End of the partitions that the hot window has no room for.
+type EvictionCandidate struct {
+	Start, End Position
+	// IsUrgent means that the usage exceeds admissionThreshold.
+	IsUrgent bool
+}
+
+// FindEvictionCandidate ignores the eviction limit, a suspension and the need for a snapshot. It does not block.
+func (s *Store) FindEvictionCandidate() (candidate EvictionCandidate, isFound bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	first := s.window.countTrimmed()
+	end := first
+	for s.needsTrim(end) {
+		end++
+	}
+	return EvictionCandidate{s.window.getStart(first), s.window.getStart(end), s.exceedsWindow(first, admissionThreshold)}, end > first
+}
+
 // GetLowWatermark returns the history that the store may lack without reporting a gap. It does not block.
 func (s *Store) GetLowWatermark() Position {
 	s.mutex.Lock()
@@ -222,9 +248,10 @@ func (s *Store) GetWindowUsage() WindowUsage {
 	defer s.mutex.Unlock()
 	partitions, trimmedCount := s.window.Partitions, s.window.countTrimmed()
 	pinned := trimmedCount + slices.IndexFunc(partitions[trimmedCount:], func(p partition) bool { return !s.isArchived(p) })
+	isBlocked := s.isEvictionSuspended || s.needsTrim(trimmedCount) && !s.isWithinEvictionLimit(*partitions[trimmedCount].End)
 	usage := WindowUsage{
 		UsedBytes: s.getUsedBytes(trimmedCount), PinnedBytes: s.getUsedBytes(pinned), LimitBytes: s.hotBytes, FirstIndex: s.window.getStartIndex(trimmedCount),
-		IsFull: s.exceedsWindow(pinned, admissionThreshold) || s.isEvictionSuspended && s.exceedsWindow(trimmedCount, partitionsPerWindow),
+		IsFull: s.exceedsWindow(pinned, admissionThreshold) || isBlocked && s.exceedsWindow(trimmedCount, partitionsPerWindow),
 	}
 	if oldest := partitions[trimmedCount]; oldest.End != nil && !s.isEvictionSuspended {
 		usage.KeepsIrreplaceable = s.isSealed(*oldest.End) && !s.isArchived(oldest) && s.isIrreplaceable(trimmedCount)
@@ -232,7 +259,7 @@ func (s *Store) GetWindowUsage() WindowUsage {
 	usage.KeepsIrreplaceable = usage.KeepsIrreplaceable || s.awaitsBucket
 	usage.UnsealedBytes = s.getUnsealedBytes(usage.PinnedBytes)
 	usage.ReserveBytes = s.hotBytes - min(usage.PinnedBytes, s.hotBytes)
-	if maxBytes := s.hotBytes + s.hotBytes/(2*partitionsPerWindow); s.isEvictionSuspended {
+	if maxBytes := s.hotBytes + s.hotBytes/(2*partitionsPerWindow); isBlocked {
 		usage.ReserveBytes = min(usage.ReserveBytes, maxBytes-min(usage.UsedBytes, maxBytes))
 	}
 	end := partitions[pinned].End
@@ -288,12 +315,22 @@ func (s *Store) isIrreplaceable(position int) bool {
 	return max(s.window.getStart(position).Height, s.archived.Height) < s.irreplaceableHeight
 }
 
-// isTrimDue reports whether the first partition with log segments must lose them. Above admissionThreshold that includes
-// history which only other validators have archived, unless it is irreplaceable.
+func (s *Store) isWithinEvictionLimit(end Position) bool {
+	return s.evictionLimit == nil || s.evictionLimit.contains(end)
+}
+
+// isTrimDue reports whether the first partition with log segments must lose them.
 func (s *Store) isTrimDue() bool {
 	position := s.window.countTrimmed()
+	end := s.window.Partitions[position].End
+	return !s.isEvictionSuspended && s.needsTrim(position) && s.snapshotEnd.contains(*end) && s.isWithinEvictionLimit(*end)
+}
+
+// needsTrim reports whether the partition at position is archived and has no room, once the earlier ones are trimmed.
+// Above admissionThreshold that includes history which only other validators have archived, unless it is irreplaceable.
+func (s *Store) needsTrim(position int) bool {
 	oldest := s.window.Partitions[position]
-	if s.isEvictionSuspended || oldest.End == nil || !s.snapshotEnd.contains(*oldest.End) {
+	if oldest.End == nil {
 		return false
 	}
 	isReplaceable := s.isSealed(*oldest.End) && !s.isIrreplaceable(position)

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -54,6 +55,17 @@ func (r *Reader) FindSegmentByIndex(index uint64) (*pb.Segment, error) {
 
 func (r *Reader) FindSegmentByHeight(height uint64) (*pb.Segment, error) {
 	return r.findSegment("block", height, func(s *pb.Segment) (uint64, uint64) { return s.GetFirstHeight(), s.GetEndHeight() })
+}
+
+// FindSegmentsBetween returns the retained segments that have an entry or a block from start to end.
+func (r *Reader) FindSegmentsBetween(start, end storage.Position) (format.NumberRange, error) {
+	isNeverSufficient := func(*pb.Segment) bool { return false }
+	first, err := r.walkCatalog(func(s *pb.Segment) bool { return s.GetEndIndex() > start.Index || s.GetEndHeight() > start.Height }, isNeverSufficient)
+	if first == nil {
+		return format.NumberRange{}, err
+	}
+	last, err := r.walkCatalog(func(s *pb.Segment) bool { return s.GetEndIndex() >= end.Index && s.GetEndHeight() >= end.Height }, isNeverSufficient)
+	return format.NumberRange{First: first.GetNumber(), End: cmp.Or(last, r.Catalog.GetLast()).GetNumber() + 1}, err
 }
 
 // FindFirstIndex returns the first index of the first segment for which the monotonic predicate isReached holds,

@@ -90,6 +90,16 @@ func (a *shardAvailability) ToleratesLosses(segments format.NumberRange) bool {
 	return a.countSpareHolders(segments) >= a.env.Log.Committee.GetFaultTolerance()
 }
 
+// listOtherHolders returns the peers that report their object of a segment as held.
+func (a *shardAvailability) listOtherHolders(number uint64) (peers []int) {
+	for validator, current := range a.reports {
+		if validator != a.env.Self && a.env.Scheduler.GetElapsed() < current.expiresAt && !current.missingSegments.Contains(number) {
+			peers = append(peers, validator)
+		}
+	}
+	return peers
+}
+
 func (a *shardAvailability) countSpareHolders(segments format.NumberRange) int {
 	return a.getSegmentRedundancy(segments, func(r report, shards genesis.ShardLayout) format.NumberSet {
 		if shards.Count == len(a.reports) {

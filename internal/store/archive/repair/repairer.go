@@ -20,6 +20,7 @@ type Repairer struct {
 	Losses       *LossDetector
 	Units        *unitBuilder
 	Reconciler   *reconciler
+	Eviction     *evictionCheck
 	watchdog     bucketWatchdog
 }
 
@@ -44,6 +45,9 @@ func NewRepairer(readers *read.Factory, objects *read.Fetcher, writer *environme
 		throttle: newThrottle(env),
 	}
 	r.Reconciler = newReconciler(restorer, newVerifier(&inspector{env: env, readers: r.Readers}, objects, r.Availability), progress, getBuiltCount)
+	r.Eviction = &evictionCheck{
+		env: env, repairer: r, fetcher: objects, own: segmentCheck{slotCount: maxActiveOwnChecks}, peers: segmentCheck{slotCount: maxActivePeerChecks},
+	}
 	return r
 }
 
@@ -121,6 +125,11 @@ func (r *Repairer) GetDamagedSegments() format.NumberSet {
 // GetUncountedSegments returns the stored segments whose object adds no redundancy.
 func (r *Repairer) GetUncountedSegments() format.NumberSet {
 	return r.GetDamagedSegments().AddRanges(r.Reconciler.unverified...)
+}
+
+// listReadableSegments returns the stored segments whose object adds redundancy.
+func (r *Repairer) listReadableSegments() format.NumberSet {
+	return r.Reconciler.getHeld().RemoveRange(r.GetUnreadableSegments())
 }
 
 func (r *Repairer) GetUnreadableSegments() format.NumberRange {

@@ -1,0 +1,120 @@
+package archive
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+)
+
+// newEvictionCluster returns a cluster whose validators have exchanged their reports, have evicted nothing, and do not scrub.
+func newEvictionCluster(t *testing.T) *virtualCluster {
+	c := newSmallWindowCluster(t)
+	c.appendBlocks(60, 10)
+	v := newVirtualCluster(c)
+	v.advanceFor(30 * time.Second)
+	for _, service := range v.services {
+		service.repairer.Reconciler.Scrub.DueAt = 24 * time.Hour
+	}
+	return v
+}
+
+// deleteSecondObject deletes an object that no probe reads, and that has entries of the first partition.
+func (n *testNode) deleteSecondObject() {
+	require.NoError(n.t, n.bucket.Delete(slices.Sorted(maps.Keys(n.readBucket("-shard-")))[1]))
+}
+
+// runWithSnapshots saves a snapshot on each of nodes after each maintenance interval, and returns the number of them that have evicted entries.
+func (v *virtualCluster) runWithSnapshots(duration time.Duration, nodes []*testNode) (evictedCount int) {
+	checkpoint := v.cluster.ledger.GetCheckpoint()
+	for range duration / maintenanceInterval {
+		v.advanceFor(maintenanceInterval)
+		for _, n := range nodes {
+			require.NoError(n.t, n.store.SaveSnapshot(checkpoint.GetHeight(), checkpoint.GetLogSize(), [][]byte{{1}}))
+		}
+	}
+	return len(slices.DeleteFunc(slices.Clone(nodes), func(n *testNode) bool { return n.store.GetWindowUsage().FirstIndex == 0 }))
+}
+
+// V5-430.
+func TestUnreportedLossOfASegmentPreventsItsEviction(t *testing.T) {
+	t.Parallel()
+	v, refusesWrites := newEvictionCluster(t), true
+	nodes, originals := v.cluster.nodes, v.cluster.readShardObjects()
+	for index, n := range nodes {
+		n.deleteSecondObject()
+		v.services[index].env.Bucket = writeRefusingBucket{n.bucket, &refusesWrites}
+		n.overflowWindow()
+	}
+	if evictedCount := v.runWithSnapshots(30*time.Second, nodes); evictedCount != 0 || !nodes[0].store.GetWindowUsage().IsFull {
+		t.Fatalf("%d validators have evicted a segment without objects, and the usage is %+v; expected 0 and a full window", evictedCount, nodes[0].store.GetWindowUsage())
+	}
+	refusesWrites = false
+	if evictedCount := v.runWithSnapshots(time.Minute, nodes); evictedCount != len(nodes) {
+		t.Errorf("%d validators have evicted after the rebuild, expected %d", evictedCount, len(nodes))
+	}
+	v.checkRebuilt(originals)
+}
+
+// V5-430: the peers' windows have room, so they have no reason of their own to read the object.
+func TestValidatorWithoutItsObjectDoesNotEvictOnOutdatedReports(t *testing.T) {
+	t.Parallel()
+	v, refusesWrites := newEvictionCluster(t), true
+	nodes := v.cluster.nodes
+	for index, n := range nodes {
+		n.deleteSecondObject()
+		v.services[index].env.Bucket = writeRefusingBucket{n.bucket, &refusesWrites}
+	}
+	v.services[0].env.Bucket = writeRefusingBucket{nodes[0].bucket, new(true)}
+	nodes[0].overflowWindow()
+	if v.runWithSnapshots(30*time.Second, nodes[:1]) != 0 {
+		t.Fatal("validator 0 has evicted a segment without objects")
+	}
+	refusesWrites = false
+	if v.runWithSnapshots(time.Minute, nodes[:1]) != 1 {
+		t.Errorf("the status is {%v}, expected that the peers rebuild their objects and that validator 0 evicts", v.services[0].GetStatus())
+	}
+}
+
+func TestEvictionCheckIsPromptWithAToleratedFault(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range map[string]func(*virtualCluster){
+		"no fault": func(*virtualCluster) {},
+		"lost object": func(v *virtualCluster) {
+			v.cluster.nodes[0].deleteSecondObject()
+			v.services[0].env.Bucket = writeRefusingBucket{v.services[0].env.Bucket, new(true)}
+		},
+		"unreadable object store": func(v *virtualCluster) { v.damageObjects(0, false, v.services[0].env.GetCatalog()...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			v := newEvictionCluster(t)
+			injectFault(v)
+			for _, n := range v.cluster.nodes {
+				n.overflowWindow()
+			}
+			if evictedCount := v.runWithSnapshots(2*maintenanceInterval, v.cluster.nodes); evictedCount != len(v.services) {
+				t.Errorf("%d validators have evicted, expected %d", evictedCount, len(v.services))
+			}
+		})
+	}
+}
+
+func TestEvictionCheckIsRepeatedWhileNoSnapshotIsSaved(t *testing.T) {
+	t.Parallel()
+	v := newEvictionCluster(t)
+	for _, n := range v.cluster.nodes {
+		n.overflowWindow()
+	}
+	v.advanceFor(time.Second)
+	for index, n := range v.cluster.nodes {
+		n.deleteSecondObject()
+		v.services[index].env.Bucket = writeRefusingBucket{n.bucket, new(true)}
+	}
+	v.advanceFor(6 * time.Second)
+	if evictedCount := v.runWithSnapshots(time.Second, v.cluster.nodes); evictedCount != 0 {
+		t.Errorf("%d validators have evicted after a check from before the loss, expected 0", evictedCount)
+	}
+}

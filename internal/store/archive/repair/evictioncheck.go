@@ -1,0 +1,199 @@
+package repair
+
+import (
+	"errors"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/net/hedge"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
+	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const (
+	// PresenceReadLength is the length of a read that only confirms that a peer's object exists.
+	PresenceReadLength = 1
+	// checkLifetime is the time after its latest confirmed segment at which an evictionPass is discarded.
+	checkLifetime = environment.MaxProbeInterval
+	// minCheckedSegmentLimit is the lower bound of getSegmentLimit.
+	minCheckedSegmentLimit = 1024
+	// maxActiveOwnChecks and maxActiveChecks together leave workers of runloop.PoolArchive to other requests.
+	maxActiveOwnChecks  = 4
+	maxActivePeerChecks = 16
+)
+
+// evictionCheck lets the store evict history only just after a read has confirmed each of its segments. The reports do not
+// suffice, because a validator reports an object as held until the probe or the scrub happens to read it.
+//
+// This validator's own object confirms a segment. Once the eviction is urgent, so do the objects of t+1+f peers.
+type evictionCheck struct {
+	env          *environment.Environment
+	repairer     *Repairer
+	fetcher      *read.Fetcher
+	own, peers   segmentCheck
+	isLocating   bool
+	isRechecking bool
+	// running and completed may be nil. completed sets the store's eviction limit.
+	running, completed *evictionPass
+}
+
+// segmentCheck is one source of confirmations.
+type segmentCheck struct {
+	// active holds the segments of the reads in progress, and those whose retry is delayed.
+	active    format.NumberSet
+	slotCount uint64
+	position  cursor
+}
+
+// evictionPass confirms the segments of one storage.EvictionCandidate.
+type evictionPass struct {
+	end storage.Position
+	// confirmedLocally holds the segments that only this validator's objects have confirmed.
+	pending, confirmedLocally format.NumberSet
+	progressAt                time.Duration
+}
+
+// UpdateLimit sets the store's eviction limit, and starts the reads that are due.
+func (c *evictionCheck) UpdateLimit() {
+	held := c.repairer.listReadableSegments()
+	c.running, c.completed = c.selectValid(c.running, held), c.selectValid(c.completed, held)
+	if c.running != nil && c.running.pending.IsEmpty() {
+		c.running, c.completed = nil, c.running
+	}
+	var limit storage.Position
+	if c.completed != nil {
+		limit = c.completed.end
+	}
+	c.env.Store.SetEvictionLimit(limit)
+
+	candidate, isFound := c.env.Store.FindEvictionCandidate()
+	switch pass := c.running; {
+	case !isFound:
+	case pass != nil:
+		c.startChecks(pass, &c.own, pass.pending.Intersect(held), c.checkOwnObject)
+		if candidate.IsUrgent {
+			c.startChecks(pass, &c.peers, pass.pending, c.checkPeerObjects)
+		}
+	case c.completed == nil || limit != candidate.End || c.env.Scheduler.GetElapsed() >= c.completed.progressAt+checkLifetime/2:
+		c.startPass(candidate)
+	}
+}
+
+// selectValid returns nil if pass has expired, or relies on an object that is no longer in held.
+func (c *evictionCheck) selectValid(pass *evictionPass, held format.NumberSet) *evictionPass {
+	if pass == nil || c.env.Scheduler.GetElapsed() >= pass.progressAt+checkLifetime {
+		return nil
+	}
+	firstRetained, _ := c.env.GetCatalog().GetFirstRetained()
+	pruned := format.NumberRange{End: firstRetained}
+	if pass.pending = pass.pending.RemoveRange(pruned); !pass.confirmedLocally.RemoveRange(pruned).Subtract(held).IsEmpty() {
+		return nil
+	}
+	return pass
+}
+
+// getSegmentLimit bounds a pass to the newest segments of its range, which after Store.SkipTo includes history that the store never had.
+// It is 32 times the number of full segments in a partition, because those of an idle log are smaller.
+func (c *evictionCheck) getSegmentLimit() uint64 {
+	return max(4*c.env.Store.GetWindowUsage().LimitBytes/c.env.Log.GetArchiveParameters().GetSegmentBytes(), minCheckedSegmentLimit)
+}
+
+func (c *evictionCheck) startPass(candidate storage.EvictionCandidate) {
+	if c.isLocating {
+		return
+	}
+	c.isLocating = true
+	read.Run(c.repairer.Readers, func(r *read.Reader) (format.NumberRange, error) {
+		return r.FindSegmentsBetween(candidate.Start, candidate.End)
+	}, func(numbers format.NumberRange, err error) {
+		if err != nil {
+			c.env.Scheduler.RunAfter(environment.RetryDelay, func() { c.isLocating = false })
+			return
+		}
+		numbers.First = max(numbers.First, numbers.End-min(numbers.End, c.getSegmentLimit()))
+		c.isLocating = false
+		c.running = &evictionPass{end: candidate.End, pending: format.NumberSet{}.AddRanges(numbers), progressAt: c.env.Scheduler.GetElapsed()}
+		c.UpdateLimit()
+	})
+}
+
+func (c *evictionCheck) startChecks(pass *evictionPass, source *segmentCheck, numbers format.NumberSet, check func(number uint64, done func(isConfirmed bool))) {
+	for source.active.CountNumbers() < source.slotCount {
+		number, isFound := source.position.selectNext(numbers.Subtract(source.active))
+		if !isFound {
+			return
+		}
+		source.active = source.active.AddNumbers(number)
+		check(number, func(isConfirmed bool) {
+			var delay time.Duration
+			if !isConfirmed {
+				delay = environment.RetryDelay
+			} else if pass.pending.Contains(number) {
+				pass.pending, pass.progressAt = pass.pending.RemoveNumber(number), c.env.Scheduler.GetElapsed()
+				if source == &c.own {
+					pass.confirmedLocally = pass.confirmedLocally.AddNumbers(number)
+				}
+			}
+			c.env.Scheduler.RunAfter(delay, func() {
+				source.active = source.active.RemoveNumber(number)
+				c.UpdateLimit()
+			})
+		})
+	}
+}
+
+// checkOwnObject reads the trailer, and reports a failure to the reconciler.
+func (c *evictionCheck) checkOwnObject(number uint64, done func(isConfirmed bool)) {
+	r := c.repairer.Reconciler
+	r.inspector.checkTrailer(number, func(_ *pb.Segment, err error) {
+		switch {
+		case !c.env.IsRetained(number):
+		case objectstore.IsLoss(err):
+			r.reportLoss(number, err)
+		case errors.Is(err, objectstore.ErrUnreadable):
+			r.markUnchecked(format.MakeRangeOf(number))
+		}
+		done(err == nil)
+	})
+}
+
+// checkPeerObjects reads the end of the header's row from each peer that reports the object as held.
+func (c *evictionCheck) checkPeerObjects(number uint64, done func(isConfirmed bool)) {
+	c.repairer.Reconciler.inspector.findSegment(number, func(segment *pb.Segment, layout format.Layout, err error) {
+		if err != nil {
+			done(false)
+			return
+		}
+		request := c.fetcher.NewRequest(format.MakeUnitRun(segment, segment.GetHeader()), layout)
+		request.Offset, request.Length = request.GetOffset()+request.GetLength()-PresenceReadLength, PresenceReadLength
+		shards, liarCount := genesis.ShardLayout{Count: layout.GetShardCount(), DataCount: layout.GetDataShardCount()}, c.env.Log.ByzantineCount
+		peers := c.repairer.Availability.listOtherHolders(number)
+		query := &hedge.Request[*pb.SegmentReadResponse]{Sources: peers, MissingCount: shards.DataCount + liarCount, SpareCount: len(peers), Done: done}
+		var holders []int
+		query.Verify = func(peer int, response *pb.SegmentReadResponse, report func(bool)) {
+			if len(response.GetData()) != PresenceReadLength {
+				report(false)
+				return
+			}
+			holders = append(holders, peer)
+			report(query.MissingCount > 1 || shards.CountTolerableLosses(holders) >= liarCount) // A larger committee repeats shards.
+		}
+		c.fetcher.StartQuery(request, query)
+	})
+}
+
+// RecheckObject takes a segment whose object a peer's check did not find. This validator may have evicted it already,
+// and the peer's eviction would then wait for the scrub.
+func (c *evictionCheck) RecheckObject(number uint64) {
+	if c.isRechecking || c.env.IsReadOnly || c.env.IsDeparted() || !c.repairer.listReadableSegments().Contains(number) {
+		return
+	}
+	c.isRechecking = true
+	c.checkOwnObject(number, func(bool) {
+		c.env.Scheduler.RunAfter(environment.RetryDelay, func() { c.isRechecking = false })
+	})
+}
