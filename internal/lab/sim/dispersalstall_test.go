@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
@@ -193,32 +192,4 @@ func TestCommitsResumeDespiteFaultyLeadersAndAStalledDispersal(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The ledger extends the deadline while more than f validators owe a verdict.
-func TestVotesAfterAnExtendedDeadlineHaveRationales(t *testing.T) {
-	runWithoutHeal(t, func(s *simulation) {
-		const deadline = 5 * time.Second
-		isSlow := false
-		s.startClusterWithConfig(committee{validatorCount: 4}, func(p *process, config *replica.Config) {
-			addRationales(p, config)
-			judgeCase := config.Judge
-			config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
-				if isSlow {
-					p.RunAfter(deadline+time.Second, func() { judgeCase(judged, done) })
-				} else {
-					judgeCase(judged, done)
-				}
-			}
-			editParameters(func(parameters *pb.Parameters) {
-				parameters.JudgeTimeoutMs, parameters.DecisionDeadlineMs = deadline.Milliseconds(), deadline.Milliseconds()
-			})(p, config)
-		})
-		isSlow = true
-		var violation error
-		if endorsementCount, rationaleCount := s.commitAndCountRationales(s.nodes[0], 10*time.Minute); rationaleCount < endorsementCount {
-			violation = fmt.Errorf("%d of %d endorsements have a rationale", rationaleCount, endorsementCount)
-		}
-		knownbug.ExpectFailure(t, "V5-412", violation, "have a rationale")
-	})
 }

@@ -234,11 +234,3 @@ func (l *Ledger) isPastJudgeTimeout(p *proposal) bool {
 func (l *Ledger) isPastDeadline(p *proposal) bool {
 	return p.domain.voteMs-p.availableAtMs >= l.log.Parameters.GetDecisionDeadlineMs()
 }
-
-// GetVotingTimeMs returns the time that counts toward the decision deadline of the attempt's proposal.
-func (a *Attempt) GetVotingTimeMs() int64 {
-	if p := a.proposal; p.available != nil {
-		return p.domain.voteMs - p.availableAtMs
-	}
-	return 0
-}

@@ -40,8 +40,8 @@ func newDisperserConfig(config Config, runAfterSync func(func()), send rationale
 	return rationale.DisperserConfig{Log: config.Log, Self: config.Self, Store: config.Store, Scheduler: config.Scheduler, Send: send, RunAfterSync: runAfterSync}
 }
 
-// AcceptsTexts implements voting.Dispersal.
-func (p *rationaleParts) AcceptsTexts() bool { return !p.IsBlocked() && p.holder.HasOwnBudget() }
+// HasBudget implements voting.Dispersal.
+func (p *rationaleParts) HasBudget() bool { return p.holder.HasOwnBudget() }
 
 // IsBlocked implements voting.Dispersal.
 func (p *rationaleParts) IsBlocked() bool {

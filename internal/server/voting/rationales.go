@@ -4,25 +4,24 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // Invariant: a ballot names a rationale only after a finalized block has made its bundle durable. So no loss of its author can lose the text.
 // A decision must not depend on the dispersal, which needs the author's own links to a quorum and the budgets of those holders.
-// So the wait also ends when the dispersal is blocked, after maxDispersalWait, and before the decision deadline. The vote then has no rationale.
+// So the wait also ends when the dispersal is blocked, after maxDispersalWait, and before the deadline that the ledger applies. The vote then has no rationale.
 
 const (
 	// maxDispersalWait is in ordering time. It bounds the wait behind a backlog of bundles of which none stalls.
 	maxDispersalWait = 5 * time.Second
-	// deadlineMarginMs is the end of decision_deadline_ms, at most half of it, that is reserved for the ordering of a vote.
+	// deadlineMarginMs is the time before a deadline, at most half of decision_deadline_ms, that is reserved for the ordering of a vote.
 	deadlineMarginMs = 1500
 )
 
 // Dispersal makes the queued rationales durable. It calls ReleaseVotes after each bundle.
 type Dispersal interface {
-	// AcceptsTexts reports whether a further text would be within the limits.
-	AcceptsTexts() bool
+	// HasBudget reports whether the holders would accept a further text.
+	HasBudget() bool
 	// IsBlocked reports whether a limit or a stalled bundle stops the texts that are queued, or failed terms have left no time for them.
 	IsBlocked() bool
 	// GetOrderingTime returns a clock that advances only while blocks are finalized.
@@ -31,10 +30,22 @@ type Dispersal interface {
 	RequestBundle()
 }
 
-// storeRationale queues text, which may be nil, for dispersal, and returns the vote that gets its digest.
-func (v *Voter) storeRationale(t *task, vote *pb.Vote, text *rationale.Encrypted) *pb.Vote {
-	vote = omitRationale(vote)
-	if t.rationale, t.rationaleText = nil, ""; text != nil && v.config.Store.GetRationaleQueueUsage() < 1 && v.config.Dispersal.AcceptsTexts() && !v.isDecisionDue(t) {
+// storeRationale queues the text of result for dispersal, and returns the vote that gets its digest.
+func (v *Voter) storeRationale(t *task, result *callResult) *pb.Vote {
+	vote, text := omitRationale(result.judgment.Vote), result.rationale
+	switch t.rationale, t.rationaleText = nil, ""; {
+	case text == nil && result.omissionCause == "": // The judge gave no text.
+	case text == nil:
+		v.omissions.addVote(result.omissionCause)
+	case v.config.Store.GetRationaleQueueUsage() >= 1:
+		v.omissions.addVote(omissionQueueFull)
+	case v.config.Dispersal.IsBlocked():
+		v.omissions.addVote(omissionDispersalBlocked)
+	case !v.config.Dispersal.HasBudget():
+		v.omissions.addVote(omissionBudgetExceeded)
+	case v.isDecisionDue(t):
+		v.omissions.addVote(omissionDecisionDue)
+	default:
 		position, _ := v.findPosition(t)
 		t.rationale, t.rationaleText = v.rationales.AddText(text, vote, max(v.config.Finalized.GetHeight(), position.Height)), text.Text
 		t.dispersalDeadline, v.undispersed = v.config.Dispersal.GetOrderingTime()+maxDispersalWait, append(v.undispersed, t)
@@ -54,7 +65,7 @@ func (v *Voter) awaitsDispersal(t *task) bool {
 // isDecisionDue reports whether a further delay of the vote could escalate the proposal of the admitted task.
 func (v *Voter) isDecisionDue(t *task) bool {
 	deadlineMs := v.config.Log.Parameters.GetDecisionDeadlineMs()
-	return t.admitted.GetVotingTimeMs() >= deadlineMs-min(deadlineMarginMs, deadlineMs/2)
+	return v.config.Speculative.IsVoteDue(t.id, v.config.Self, min(deadlineMarginMs, deadlineMs/2))
 }
 
 // FlushTexts queues the texts that would share a digest with later ones.
@@ -64,21 +75,23 @@ func (v *Voter) FlushTexts() { v.rationales.Flush() }
 func (v *Voter) ReleaseVotes() {
 	isBlocked := len(v.undispersed) > 0 && v.config.Dispersal.IsBlocked()
 	var released []*task
-	omittedCount := 0
 	v.undispersed = slices.DeleteFunc(v.undispersed, func(t *task) bool {
 		if v.awaitsDispersal(t) && !t.isRemoved {
-			if !isBlocked && v.config.Dispersal.GetOrderingTime() < t.dispersalDeadline && !v.isDecisionDue(t) {
+			switch {
+			case isBlocked:
+				v.omissions.addVote(omissionDispersalBlocked)
+			case v.config.Dispersal.GetOrderingTime() >= t.dispersalDeadline:
+				v.omissions.addVote(omissionDispersalTimeout)
+			case v.isDecisionDue(t):
+				v.omissions.addVote(omissionDecisionDue)
+			default:
 				return false
 			}
-			omittedCount++
 			t.vote, t.rationale, t.rationaleText = omitRationale(t.vote), nil, ""
 		}
 		released = append(released, t)
 		return true
 	})
-	if omittedCount > 0 {
-		v.config.Logger.Warn("votes omit their rationales, which a quorum has not stored in time", "vote_count", omittedCount)
-	}
 	for _, t := range released {
 		v.markUnsent(t)
 	}

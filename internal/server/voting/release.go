@@ -26,6 +26,8 @@ type callResult struct {
 	isRepeated bool
 	// rationale is set by the check of a judgment that has one.
 	rationale *rationale.Encrypted
+	// omissionCause is set instead if the text cannot be stored.
+	omissionCause omissionCause
 }
 
 func (r *callResult) isFailure() bool {
@@ -52,14 +54,19 @@ func (v *Voter) acceptResult(t *task, result callResult) {
 		// A repeated rationale is dispersed again, because readers search only the heights at which the latest admission was pending.
 		if digest, digestErr := signing.DecodeDigest(result.judgment.Vote.GetRationaleDigest()); result.isRepeated && digestErr == nil {
 			text, _ := v.config.Store.GetRationale(digest) // Without the text, the vote has no rationale.
-			result.judgment.Rationale = string(text)
+			if result.judgment.Rationale = string(text); len(text) == 0 {
+				result.omissionCause = omissionTextUnavailable
+			}
 		}
 		if checked = judge.CheckJudgment(judged, result.judgment); checked.Rationale != "" {
 			result.rationale = rationale.Encrypt(rationale.DeriveKey(judged.Bundle), judged.ProposalID, checked.Vote.GetVerdict(), checked.Rationale)
+			if result.rationale == nil {
+				result.omissionCause = omissionTextTooLong
+			}
 		}
 	}, func() {
 		if checked.Vote != result.judgment.Vote {
-			result = callResult{judgment: checked, rationale: result.rationale}
+			result = callResult{judgment: checked, rationale: result.rationale, omissionCause: result.omissionCause}
 		}
 		v.holdResult(t, result)
 	})
@@ -88,7 +95,7 @@ func (v *Voter) releaseResult(t *task) {
 		v.handleJudgeFailure(t, result)
 		return
 	}
-	vote := v.storeRationale(t, result.judgment.Vote, result.rationale)
+	vote := v.storeRationale(t, result)
 	v.storeDissent(t, vote)
 	v.config.RecordStepSince(t.verdictStep, t.admittedAt)
 	t.isBundleRead = true

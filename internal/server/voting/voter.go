@@ -36,6 +36,7 @@ type Voter struct {
 	parked []parkedTask
 	// undispersed lists the tasks whose votes await the durability of their rationales.
 	undispersed []*task
+	omissions   omissionCounter
 	// unsent lists the tasks that may have something new to state.
 	unsent         []*task
 	judgeCallCount uint64
@@ -383,6 +384,7 @@ func (v *Voter) Reconcile() {
 	v.earlyCalls.pruneCharges(now - time.Duration(v.config.Log.Parameters.GetMaxProposalLifetimeMs())*time.Millisecond)
 	v.pruneDetachedCalls()
 	v.ReleaseVotes()
+	v.omissions.logCounts(v.config.Logger, now)
 	v.RequeueLost()
 	v.parkIdleTasks(now)
 }

@@ -1909,11 +1909,13 @@ type ResourceUsage struct {
 	MaxRssBytes      uint64                 `protobuf:"varint,4,opt,name=max_rss_bytes,json=maxRssBytes,proto3" json:"max_rss_bytes,omitempty"`
 	JudgeCalls       uint64                 `protobuf:"varint,5,opt,name=judge_calls,json=judgeCalls,proto3" json:"judge_calls,omitempty"`
 	// The Go runtime's estimate of the garbage collector's part of cpu_seconds.
-	GcCpuSeconds  float64           `protobuf:"fixed64,40,opt,name=gc_cpu_seconds,json=gcCpuSeconds,proto3" json:"gc_cpu_seconds,omitempty"`
-	Steps         []*StepHistogram  `protobuf:"bytes,41,rep,name=steps,proto3" json:"steps,omitempty"`
-	PeerTraffic   []*TrafficCounter `protobuf:"bytes,42,rep,name=peer_traffic,json=peerTraffic,proto3" json:"peer_traffic,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GcCpuSeconds float64           `protobuf:"fixed64,40,opt,name=gc_cpu_seconds,json=gcCpuSeconds,proto3" json:"gc_cpu_seconds,omitempty"`
+	Steps        []*StepHistogram  `protobuf:"bytes,41,rep,name=steps,proto3" json:"steps,omitempty"`
+	PeerTraffic  []*TrafficCounter `protobuf:"bytes,42,rep,name=peer_traffic,json=peerTraffic,proto3" json:"peer_traffic,omitempty"`
+	// The votes that lack the rationale which the judge gave, since the start of the epoch's replica.
+	OmittedRationales uint64 `protobuf:"varint,43,opt,name=omitted_rationales,json=omittedRationales,proto3" json:"omitted_rationales,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ResourceUsage) Reset() {
@@ -2000,6 +2002,13 @@ func (x *ResourceUsage) GetPeerTraffic() []*TrafficCounter {
 		return x.PeerTraffic
 	}
 	return nil
+}
+
+func (x *ResourceUsage) GetOmittedRationales() uint64 {
+	if x != nil {
+		return x.OmittedRationales
+	}
+	return 0
 }
 
 // TrafficCounter counts the messages of one kind that a validator has queued for its peers, and their encoded bytes.
@@ -2615,7 +2624,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\vjudge_fault\x18n \x01(\tR\n" +
 	"judgeFault\x128\n" +
 	"\x18degraded_judge_endpoints\x18o \x03(\tR\x16degradedJudgeEndpoints\x12%\n" +
-	"\x0esecond_history\x18x \x01(\tR\rsecondHistory\"\xda\x02\n" +
+	"\x0esecond_history\x18x \x01(\tR\rsecondHistory\"\x89\x03\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12,\n" +
@@ -2626,7 +2635,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"judgeCalls\x12$\n" +
 	"\x0egc_cpu_seconds\x18( \x01(\x01R\fgcCpuSeconds\x12.\n" +
 	"\x05steps\x18) \x03(\v2\x18.declog.v1.StepHistogramR\x05steps\x12<\n" +
-	"\fpeer_traffic\x18* \x03(\v2\x19.declog.v1.TrafficCounterR\vpeerTraffic\"_\n" +
+	"\fpeer_traffic\x18* \x03(\v2\x19.declog.v1.TrafficCounterR\vpeerTraffic\x12-\n" +
+	"\x12omitted_rationales\x18+ \x01(\x04R\x11omittedRationales\"_\n" +
 	"\x0eTrafficCounter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rmessage_count\x18\x02 \x01(\x04R\fmessageCount\x12\x14\n" +
