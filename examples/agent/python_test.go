@@ -87,3 +87,28 @@ func TestPythonAgentReportsUsageAndFailures(t *testing.T) {
 		}
 	}
 }
+
+func TestPythonAgentKeepsARejectionWithoutValidUsage(t *testing.T) {
+	bodies := make(chan string, 1)
+	agent := require.Value(remote.NewClient(startPythonAgent(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, <-bodies)
+	}), "small"), "", nil))
+	callAgent := func(content, usageMember string) (judge.Judgment, error) {
+		bodies <- fmt.Sprintf(`{"model": "small", "choices": [{"finish_reason": "stop", "message": {"content": %q}}]%s}`, content, usageMember)
+		return judge.JudgeCase(t.Context(), probe.NewCase("", 1), agent.Judge)
+	}
+	for _, usage := range []string{
+		``, `null`, `[]`, `{}`, `{"prompt_tokens": 900}`, `{"prompt_tokens": "900", "completion_tokens": 7.5}`,
+		`{"prompt_tokens": -1, "completion_tokens": true}`, `{"prompt_tokens": 18446744073709551616, "completion_tokens": null}`,
+	} {
+		if usage != "" {
+			usage = `, "usage": ` + usage
+		}
+		if judgment, err := callAgent(`{"verdict": "reject", "item": 1}`, usage); err != nil || judgment.Vote.GetVerdict() != pb.Verdict_VERDICT_REJECT {
+			t.Errorf("%q: the vote is {%v} with error %v, expected a rejection", usage, judgment.Vote, err)
+		}
+	}
+	if judgment, err := callAgent(`{"verdict": "endorse"}`, ""); err == nil {
+		t.Errorf("an endorsement without usage gave the vote {%v}, expected an error", judgment.Vote)
+	}
+}

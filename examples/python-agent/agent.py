@@ -53,8 +53,12 @@ def judge_case(policy: dict[str, Any], case: dict[str, Any]) -> dict[str, Any]:
     request.add_unredirected_header("Authorization", f"Bearer {os.environ.get('AGENT_API_KEY', '').strip()}")
     with urlopen(request, timeout=120) as response:
         completion = json.load(response)
-    choice, usage = completion["choices"][0], completion["usage"]
-    return {**parse_answer(choice["message"]["content"], choice.get("finish_reason")), "judge_version": f"{completion['model']}/{PROMPT_VERSION}",
+    choice, usage = completion["choices"][0], completion.get("usage")
+    answer = parse_answer(choice["message"]["content"], choice.get("finish_reason"))
+    if answer["verdict"] == "reject":  # An absent or malformed usage must not turn it into an error.
+        counts = {name: usage.get(name) if isinstance(usage, dict) else 0 for name in ("prompt_tokens", "completion_tokens")}
+        usage = {name: count if type(count) is int and 0 <= count < 2**63 else 0 for name, count in counts.items()}
+    return {**answer, "judge_version": f"{completion['model']}/{PROMPT_VERSION}",
             "input_tokens": usage["prompt_tokens"], "output_tokens": usage["completion_tokens"]}
 
 
