@@ -143,7 +143,8 @@ func (s *stagedStatements) sortVotes() {
 		staged := &s.votes[column.stagedNumber-1]
 		s.voteIndexes[staged.voteEnd] = uint32(index)
 		staged.voteEnd++
-		if vote.GetVerdict() != pb.Verdict_VERDICT_UNSPECIFIED && (!column.isWidened || staged.proposal.measuresLatencyOf(int(vote.validator))) {
+		isJudged := vote.GetVerdict() != pb.Verdict_VERDICT_UNSPECIFIED && !staged.proposal.hasObjectionCheck()
+		if isJudged && (!column.isWidened || staged.proposal.measuresLatencyOf(int(vote.validator))) {
 			s.timedVotes = append(s.timedVotes, timedVote{validator: int(vote.validator), admittedAtMs: column.admittedAtMs})
 		}
 	}
