@@ -10,7 +10,7 @@ If such a status was dated 25 minutes ahead, the gate also denied commits on new
 **Fix.** The escalation awaits an objection check. Each validator evaluates the obligations without its judge, and cites the contrary items or abstains. The ledger records an item of an obligation only if more than `f` validators cite it.
 The check is complete with more than `2f` answers, or more than `f` that cite nothing. If it is incomplete at the judge timeout, all items count. The entry is the same as before, and the check uses no attempt.
 
-**Test.** `TestOnlyContraryItemsBeyondTheLimitOutdateOlderEvidence`, and `TestRejectionCitesEveryObligationThatAttestedRecordsContradict` for the validator's vote.
+**Test.** `TestOnlyContraryItemsBeyondTheLimitOutdateOlderEvidence`, and `TestRejectionCitesEveryObligationThatAttestedRecordsContradict` for the validator's vote. `TestValidatorsCheckObjectionsBeyondTheAttemptLimitWithoutTheirJudges` runs the voter in the simulator, and fails if that sends no vote.
 
 **Cost.** Such an escalation takes one more round of ballots, and every validator reads its bundle.
 

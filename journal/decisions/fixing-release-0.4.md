@@ -36,7 +36,7 @@ The authors' own scripts and controls passed in each of these cases. So a fix th
 - A fix that escalates more lets the scripts of other bugs pass without reaching their trigger. `preflight` on a small disk does the same. Their tests in Go assert the specific cause.
 - A script that accepts any error can pass for the wrong reason. One did, while the command under test [failed before it began](../bugs/v5-24-drift-tests-that-cannot-fail.md).
 - Five tests failed and two mutants survived only when everything ran on the merged code. One mutant patched a guard that had moved, and the test of the other used a resource type that is no longer exempt.
-- After its dispersal was shortened for V5-370, the simulator test of a redaction no longer detected the mutant "the key of a rationale depends on its evidence". A test of the cipher does now. Why the former lost it was not examined.
+- After its dispersal was shortened for V5-370, the simulator test of a redaction no longer detected the mutant "the key of a rationale depends on its evidence". Its two proposals had come to [share a digest](../bugs/v5-462-redaction-test-without-a-control.md), so its search failed with every key. A test that expects a failure needs a control.
 - The test of file faults failed once it sealed a segment, because it looked for a sealed entry's shard only in the hot window. It now also accepts the shard in the validator's own object store, read with only one other store.
 
 ## Adapted scripts

@@ -225,7 +225,7 @@ var mutants = []mutant{
 	{
 		"the key of a rationale depends on its evidence",
 		[]patch{{"internal/server/rationale/cipher.go", "*bundle.Bundle) Key {", "*bundle.Bundle) Key {\n\tevidence = &bundle.Bundle{}"}},
-		"./internal/server/rationale", "TestTextNeedsTheContentsOfAllEvidenceItems", "decrypt text",
+		simPackage, "TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle", "the key of another entry",
 	},
 	{
 		"a converted rationale belongs to the attempt that its voter signed",

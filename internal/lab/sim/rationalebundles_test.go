@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
@@ -136,7 +137,8 @@ func TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle(t *testi
 		s.submit(requestOptions{})
 		s.runFor(500 * time.Millisecond)
 		sparedRequest := s.submit(requestOptions{})
-		s.runAfter(500*time.Millisecond, func() {
+		s.runFor(200 * time.Millisecond) // Votes that are released together would share a digest, which searchSecret does not know.
+		s.runAfter(300*time.Millisecond, func() {
 			s.network.dropsMessage = func(message *pb.PeerMessage) bool {
 				if bytes.Contains(signing.Marshal(message), []byte("validator 0 on ")) {
 					s.failf("a peer message has a rationale as plain text")
@@ -155,10 +157,17 @@ func TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle(t *testi
 		leaked.redactBundle()
 		s.checkRationales([]*verify.Decision{spared, redacted}, s.nodes[0], s.nodes[1:7])
 
-		var searchErr error
-		query := rationale.Query{Entry: spared.Entry, Digest: sha256.Sum256(secret), Key: rationale.DeriveKey(s.requestsByID[spared.ProposalID].source.Bundle)}
-		reader.process.replica.FindRationale(query, func(_ rationale.Text, err error) { searchErr = err })
-		if s.runFor(time.Second); !errors.Is(searchErr, rationale.ErrNotDurable) {
+		searchSecret := func(evidence *bundle.Bundle) error {
+			searchErr := errors.New("the search has not ended")
+			query := rationale.Query{Entry: spared.Entry, Digest: sha256.Sum256(secret), Key: rationale.DeriveKey(evidence)}
+			reader.process.replica.FindRationale(query, func(_ rationale.Text, err error) { searchErr = err })
+			s.runFor(time.Second)
+			return searchErr
+		}
+		if searchErr := searchSecret(leaked.source.Bundle); searchErr != nil {
+			s.failf("the control with the key of the redacted entry returned error %v, expected the text", searchErr)
+		}
+		if searchErr := searchSecret(sparedRequest.source.Bundle); !errors.Is(searchErr, rationale.ErrNotDurable) {
 			s.failf("the search with the key of another entry returned error %v, expected ErrNotDurable", searchErr)
 		}
 		s.network.dropsMessage = nil
