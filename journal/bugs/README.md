@@ -331,7 +331,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-350](v5-350-slow-links-replace-leaders.md) | Open | links of 10 KB/s replace honest leaders |
 | [V5-351](v5-351-narrowing-refused.md) | Open | a narrowing of an IAM condition is refused |
 | [V5-370](v5-370-unbounded-wait-for-rationale.md) | Closed | a partial partition withheld the votes that had rationales |
-| [V5-371](v5-370-unbounded-wait-for-rationale.md) | Closed | one holder that refused a bundle of rationales stopped commits |
+| [V5-371](v5-371-refusing-holder-stops-commits.md) | Closed | one holder that refused a bundle of rationales stopped commits |
 | [V5-372](v5-372-rationales-miss-fault-targets.md) | Open | with rationales, three fault tests miss their targets |
 | [V5-360](v5-360-favorable-evidence-blocks-others.md) | Closed | Favorable evidence beyond the attempt limit blocked other authorizations |
 | [V5-361](v4-17-rewording.md#v5-361) | Open | valid variants of one resource are decided three at a time |
@@ -339,7 +339,10 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-410](v5-410-probe-blocks-test-of-socket.md) | Closed | a test hung if a probe overtook its case |
 | [V5-411](v5-411-same-bucket-name-in-another-cloud.md) | Closed | a backup under the same bucket name in another cloud is refused |
 | [V5-440](v5-440-replayed-failure-closes-claim.md) | Closed | a replayed failure let a withdrawal close a claim whose holder was writing |
-| [V5-412](v5-412-backlog-omits-rationales.md) | Open | a backlog of the judges makes votes omit their rationales |
+| [V5-412](v5-412-backlog-omits-rationales.md) | Closed | a backlog of the judges made votes omit their rationales |
+| [V5-460](v5-460-python-rejection-without-usage.md) | Closed | the Python agent lost a rejection that came without `usage` |
+| [V5-461](v5-461-objection-checks-lower-vote-latency.md) | Closed | objection checks lowered the measured latency of the judges |
+| [V5-462](v5-462-redaction-test-without-a-control.md) | Closed | a test of a redaction passed with any key |
 | [V5-420](v5-420-template-fails-on-secret.md) | Closed | a fallback of `try` showed that a template had failed on a secret |
 | [V5-421](v5-421-data-source-without-values.md) | Closed | a copy from a postponed, disabled or removed data source was logged |
 | [V5-422](v5-422-selected-value-in-other-attributes.md) | Closed | a selected value was logged through `tags_all`, an ARN or a provider's region |

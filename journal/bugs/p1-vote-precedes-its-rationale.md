@@ -8,7 +8,7 @@ Known since [rationales had one copy](rationales.md#p1-rationales-have-one-copy)
 
 - A bundle starts on demand, at most every 250 ms. That is the rate which the budget of an idle log covers.
 - It has `2f+1` checkers instead of `f+1`, because a silent checker would now delay votes. For the same reason, missing checks are requested soon after a quorum has stored the shards. Without that, five silent leaders of 22 delayed decisions by 2.5 s instead of 1.2 s (`TestSilentCheckersDelayVotesBriefly`).
-- The wait had no timeout at first, which caused [V5-370 and V5-371](v5-370-unbounded-wait-for-rationale.md).
+- The wait had no timeout at first, which caused [V5-370](v5-370-unbounded-wait-for-rationale.md) and [V5-371](v5-371-refusing-holder-stops-commits.md).
 - A limit ends it early, and the vote then has no rationale. An author stops at three quarters of its budget, so that it spends none on texts without a vote. Holders now say when they refuse a bundle, which covers an author that has forgotten its budget in a restart.
 - Version 5 allows 2,048 unsealed bundles instead of 512, and their interval grows to 2 s while no segment is sealed.
 

@@ -1,9 +1,8 @@
-# V5-370 and V5-371: votes waited for their rationales without a bound
+# V5-370: votes waited for their rationales without a bound
 
-A model that tested the fix of [P1](p1-vote-precedes-its-rationale.md) found both on separate processes. No release had them.
+A model that tested the fix of [P1](p1-vote-precedes-its-rationale.md) found it on separate processes, with [V5-371](v5-371-refusing-holder-stops-commits.md). No release had it.
 
-- **V5-370.** With 16 validators in sites of 6, 6 and 4, the link between the larger sites failed. The leader and the ingress reached everyone. Nothing committed, valid proposals escalated after ten deadlines, and `status` exited with 0.
-- **V5-371.** Four of 13 validators were stopped, and one holder refused bundles as beyond the budget, which the others had forgotten in a restart. Commits stopped for 30 s.
+**Symptom.** With 16 validators in sites of 6, 6 and 4, the link between the larger sites failed. The leader and the ingress reached everyone. Nothing committed, valid proposals escalated after ten deadlines, and `status` exited with 0.
 
 **Cause.** The wait relied on the argument that the dispersal needs the same quorum as the storage of evidence. But evidence needs the links of one ingress, and the dispersal those of each voter, and the budget of each holder.
 
@@ -13,16 +12,15 @@ The timeouts use a clock that advances only while blocks are finalized. A waitin
 | Test | Covers |
 |---|---|
 | `TestPartialPartitionDelaysOnlyTheFirstVotes` | V5-370, and the return of rationales after the heal |
-| `TestOneRefusingHolderWithoutASpareStopsNoCommit` | V5-371 |
 | `TestBacklogOfSlowBundlesDelaysVotesBriefly` | Bundles that each stay below their timeout |
 | `TestStalledDispersalEndsBeforeTheDecisionDeadline` | A needed verdict just before the deadline |
 | `TestCommitsResumeDespiteFaultyLeadersAndAStalledDispersal` | The 10 s after a heal |
 | `TestVotesKeepTheirRationalesAcrossALossOfTheQuorum`, `TestSlowRoundsCauseNoOmissionOfRationales` | No needless omission |
 
 `TestVoteWaitsWhileItsRationaleCannotBeDispersed` had required a wait of 20 s, which is the bug. It now requires 1 s. The setup of `TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle` blocks the dispersal for 1 s instead of 2.5 s.
-On separate processes, the first commit in the partial partition takes about 2 s, and the longest gap beside the refusing holder is 0.8 s.
+On separate processes, the first commit in the partial partition takes about 2 s.
 
-**Cost.** The votes under those conditions have no rationale, for good. An overload that delays a bundle by 2 s and 20 blocks is one of them. Only the validator's log shows it, and `status` does not.
+**Cost.** The votes under those conditions have no rationale, for good. An overload that delays a bundle by 2 s and 20 blocks is one of them. The validator logs and counts them. The rule for the deadline caused [V5-412](v5-412-backlog-omits-rationales.md).
 
 ## Failed attempts and other options
 
