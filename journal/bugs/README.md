@@ -351,6 +351,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-482](v5-482-backup-unreadable-after-rotation.md) | Closed | after a key rotation, commands failed on an earlier read-only backup |
 | [V5-483](v5-483-no-anchor-before-first-seal.md) | Closed | a backup served an item that was redacted before the first seal |
 | [V5-484](v5-484-export-stops-at-later-redaction.md) | Closed | the export of a backup stopped at a later redaction |
+| [V5-485](v5-485-joining-node-exits.md) | Closed | a joining validator exited if its `[peers]` named a later member |
 
 ## The open bugs of release 0.3
 

@@ -89,6 +89,11 @@ func (n *node) checkMembersAreKnown() error {
 	return errors.Join(errs...)
 }
 
+// isAwaitingMembership reports whether the node has yet to join. Its seeds give it no epoch until then, so it cannot check the names in peers.
+func (n *node) isAwaitingMembership() bool {
+	return len(n.config.Seeds) > 0 && !n.config.IsReadOnly && n.log.FindFormerOrCurrentValidator(n.key.GetPublicKey()) == nil
+}
+
 // listUnknownPeerNames returns the names in peers that no known epoch has. A read-only node also knows the epochs after its backup.
 func (n *node) listUnknownPeerNames() []string {
 	log, unknown := n.log, maps.Clone(n.config.Peers)

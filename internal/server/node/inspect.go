@@ -43,9 +43,13 @@ func Inspect(ctx context.Context, config Config) (*Identity, error) {
 		}
 	}
 	for unknownErr := n.checkMembersAreKnown(); unknownErr != nil; unknownErr = n.checkMembersAreKnown() {
-		if log = n.waitForEpochDelivery(ctx); log == nil {
+		delivered := n.waitForEpochDelivery(ctx)
+		if delivered == nil && n.isAwaitingMembership() {
+			break
+		} else if delivered == nil {
 			return nil, unknownErr
 		}
+		log = delivered
 		if n, err = newNode(config, log, vfs.Default, nil, logger); err != nil {
 			return nil, err
 		}

@@ -164,7 +164,9 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 		})
 	}
 	group.Go(func() error {
-		if err := n.checkMembersAreKnown(); err != nil && clock.Sleep(serveCtx, unknownMemberTimeout) {
+		if err := n.checkMembersAreKnown(); err != nil && n.isAwaitingMembership() {
+			n.logger.Warn("the node will exit after it has joined, unless each name in peers is a validator by then", "error", err)
+		} else if err != nil && clock.Sleep(serveCtx, unknownMemberTimeout) {
 			return fmt.Errorf("no later epoch arrived within %v: %w", unknownMemberTimeout, err)
 		}
 		return nil

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"log/slog"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -33,5 +34,22 @@ func TestValidatorWithUnknownPeerNameExitsWithoutBecomingReady(t *testing.T) {
 	require.ErrorContains(t, <-exited, `peers lists "validator-3"`)
 	if wasReady {
 		t.Error("the validator was ready before it exited")
+	}
+}
+
+// The name may be that of a validator that joined after genesis, of which a node outside the committee learns nothing.
+func TestJoiningNodeWithUnknownPeerNameWaitsForItsEpoch(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	deployment := createDeployment(t)
+	config := require.Value(node.ReadConfig(deployment.GetNodeConfigPath(3)))
+	config.KeyFile = filepath.Join(deployment.Directory, "clients", "admin.key")
+	config.Seeds, config.Peers = []string{deployment.Log.Validators[0].GetApiAddress()}, map[string]string{"validator-04": "127.0.0.1:1"}
+	require.Value(node.Inspect(t.Context(), config))
+	const waitTime = 15 * time.Second // Exceeds unknownMemberTimeout.
+	ctx, cancel := context.WithTimeout(t.Context(), waitTime)
+	defer cancel()
+	if err := simnode.Run(ctx, config, vfs.NewMem(), slog.New(slog.DiscardHandler)); ctx.Err() == nil {
+		t.Errorf("the node exited with error %v, expected it to wait", err)
 	}
 }
