@@ -32,7 +32,7 @@ const (
 // Scheduler runs callbacks one at a time on the loop. Its methods are called only on the loop,
 // and they never run a callback before they return.
 type Scheduler interface {
-	// GetElapsed returns monotonic time since the start of the loop. Timeouts use it.
+	// GetElapsed returns monotonic time since the start of the loop. Timeouts use it. As an exception, a job may call it too.
 	GetElapsed() time.Duration
 	// GetWallClockMs returns Unix time, which may be skewed and may jump. Only ballot timestamps use it.
 	GetWallClockMs() int64

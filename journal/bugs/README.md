@@ -213,6 +213,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-135](v5-135-short-lines-and-octal-dumps.md) | Closed | the secret scan missed short lines of base64 and octal dumps |
 | [V5-136](v5-136-export-gap-and-unwritten-output.md) | Closed | a resumed export left a gap, and `audit` ignored a full output |
 | [V5-137](v5-137-late-handover.md) | Open | a replacement's handover was late in `declog chaos` with 64 validators |
+| [V5-431](v5-431-withheld-shards-keep-history-incomplete.md) | Open | withheld shards keep `history_complete` false under load |
 | [V5-138](v5-138-approval-beside-revocation.md) | Closed | an approval passed after the revocation of its attestor in the same block |
 | [V5-139](v5-139-mcp-ignores-idempotency-header.md) | Closed | MCP calls ignored the header `Idempotency-Key` |
 | [V5-140](v5-140-map-iteration-changes-call-id.md) | Closed | A mapping that iterated over an object gave each retry another call ID |

@@ -29,9 +29,10 @@ Without the refusal, the clients' retries used up a reserve of 4 MiB within 1.5 
 ## Why it was removed
 
 A model that tested it deleted the objects of some segments from all stores, and then let another file nearly fill each disk. All validators evicted those segments from their half-full windows, in 5 of 5 runs. Without early eviction, they rebuilt them from the windows.
-The check of the archive probes only the oldest and the newest object, and a segment that is known to be missing still counted as archived until the peers' next reports. Ordinary eviction relies on the same check, but only once the window is 3/4 full.
+The check of the archive probes only the oldest and the newest object, and a segment that is known to be missing still counted as archived until the peers' next reports. Ordinary eviction had the same fault, which is fixed as [V5-430](v5-430-eviction-trusts-unread-objects.md).
 
 ## What is left
 
 A validator with a full disk stays down until the operator frees space. `scale/small-disk-fills-before-eviction` is the expected failure.
-A third attempt should read the trailers of a partition's objects just before it evicts the partition, which would also protect ordinary eviction.
+Eviction now reads a partition's objects first, which removes the cause of the second fix's loss. That fix was not restored, because no second model could have tested the combination in this release.
+A third attempt can restore it, with its early eviction as a condition of `needsTrim`, so that the same reads precede it.

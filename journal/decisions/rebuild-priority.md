@@ -15,6 +15,7 @@ With equal arrivals in both periods, the unchanged code met the target at that r
 | **Time an empty job among the evidence jobs, and pause in proportion** | Chosen. It needs one duration as state, and no new dependency between packages |
 
 After each 5 ms of decoding, a rebuild pauses that long once for every 250 µs that the empty job has waited, and at most 15 times. Fetches and uploads follow the pace of decoding. No other constants were tried.
+The measurements below precede [V5-137](../bugs/v5-137-late-handover.md), since which a job's wait counts as at most 5 ms of decoding.
 
 ## Measurements
 

@@ -75,7 +75,8 @@ func (s *schedule) waitForHandover(ctx context.Context, validators []int) error 
 	err := retryCall(ctx, timeout, func(ctx context.Context) error {
 		status, err := s.fetchStatus(ctx, validator)
 		if err == nil && (status.GetValidator() != s.joiningName || !status.GetReady() || !status.GetHistoryComplete()) {
-			err = fmt.Errorf("%s has not completed the handover, and lacks %d shards", s.joiningName, status.GetMissingShards())
+			err = fmt.Errorf("%s has not completed the handover, and lacks %d shards and %d archived segments",
+				s.joiningName, status.GetMissingShards(), status.GetArchive().GetMissingSegments())
 		}
 		return err
 	})

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -116,5 +117,33 @@ func TestEmptyDiskWaitsForTheHotShardsOfOnlyOneSealedSegment(t *testing.T) {
 		// Without a snapshot, it has all entries and blocks when it begins to build.
 		target.dropReceived(func(message *pb.PeerMessage) bool { return len(message.GetSyncResponse().GetSnapshotParts()) > 0 })
 		s.runUntil(15*time.Second, pollInterval, target.findStatusError)
+	})
+}
+
+// Each shard is repaired after 1 s, and by then the next one is missing.
+func TestHistoryIsCompleteAlthoughOneAuthorWithholdsItsRationaleShards(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.createCluster(committee{validatorCount: 4})
+		for _, n := range s.nodes {
+			n.editConfig = addRationales
+		}
+		s.startNodes()
+		s.startSteadyLoad(100 * time.Millisecond)
+		target, author := s.nodes[0], s.nodes[1]
+		s.runUntil(repairTimeout, pollInterval, target.findStatusError)
+		target.filterMessages(func(sender int, message *pb.PeerMessage) *pb.PeerMessage {
+			if sender == author.validator && message.GetRationale().GetOffer() != nil {
+				return nil
+			}
+			return message
+		})
+		s.runFor(3 * time.Second)
+		err := errors.New("history_complete is false for 15 s")
+		for end := s.now + 15*time.Second; err != nil && s.now < end; s.runFor(10 * time.Millisecond) {
+			if target.process.replica.GetStatus().GetHistoryComplete() {
+				err = nil
+			}
+		}
+		knownbug.ExpectFailure(t, "V5-431", err, "history_complete is false")
 	})
 }

@@ -64,17 +64,30 @@ func TestRebuildSlowsDownButContinuesWhileEvidenceWaitsForACore(t *testing.T) {
 	v := newVirtualCluster(newSealedCluster(t, 4, 20))
 	env := v.services[0].env
 	env.Scheduler = latencyScheduler{v, 10 * time.Millisecond}
-	measureRebuild := func(queueTime time.Duration) (duration time.Duration) {
-		startedAt := v.now
-		v.decodeTime = queueTime
-		v.services[0].repairer.Reconciler.Restorer.RestoreObject(env.GetCatalog()[0], func(err error) {
-			duration = require.Value(v.now-startedAt, err)
-		})
-		v.runFor(time.Minute)
-		return duration
-	}
-	idle, busy := measureRebuild(0), measureRebuild(10*time.Millisecond)
+	idle, busy := v.measureRebuild(0), v.measureRebuild(10*time.Millisecond)
 	if busy <= 4*idle || busy > 17*idle {
 		t.Errorf("the rebuild took %v with a queue and %v without, expected 4 to 17 times as long", busy, idle)
 	}
+}
+
+// V5-137: on saturated cores each job waits, and the jobs of evidence wait for seconds. Neither wait is work of the rebuild.
+func TestRebuildDoesNotPauseForTheTimeThatItsJobsWait(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 20))
+	env := v.services[0].env
+	env.Scheduler = latencyScheduler{v, 100 * time.Millisecond}
+	if idle, busy := v.measureRebuild(0), v.measureRebuild(time.Second); busy <= idle || busy > 2*idle {
+		t.Errorf("the rebuild took %v with a queue and %v without, expected 1 to 2 times as long", busy, idle)
+	}
+}
+
+// measureRebuild returns the duration of validator 0's rebuild of the first segment, while jobs of evidence take queueTime.
+func (v *virtualCluster) measureRebuild(queueTime time.Duration) (duration time.Duration) {
+	service, startedAt := v.services[0], v.now
+	v.decodeTime = queueTime
+	service.repairer.Reconciler.Restorer.RestoreObject(service.env.GetCatalog()[0], func(err error) {
+		duration = require.Value(v.now-startedAt, err)
+	})
+	v.runFor(time.Minute)
+	return duration
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"math"
+	"sync"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/runloop"
@@ -65,8 +66,14 @@ func (t *throttle) runDecoding(decode, done func()) {
 	scheduler := t.env.Scheduler
 	t.cores.acquireWeight(1, func(release func()) {
 		startedAt := scheduler.GetElapsed()
-		scheduler.RunJob(runloop.PoolArchive, decode, func() {
-			if t.decodingTime += scheduler.GetElapsed() - startedAt; t.decodingTime < decodingSlice {
+		var workTime time.Duration
+		scheduler.RunJob(runloop.PoolArchive, func() {
+			workStartedAt := scheduler.GetElapsed()
+			decode()
+			workTime = scheduler.GetElapsed() - workStartedAt
+		}, func() {
+			// The waits for a worker and for the loop count only up to decodingSlice, because on saturated cores they far exceed the work.
+			if t.decodingTime += max(workTime, min(scheduler.GetElapsed()-startedAt, decodingSlice)); t.decodingTime < decodingSlice {
 				release()
 			} else {
 				t.yieldCore(release)
@@ -77,12 +84,16 @@ func (t *throttle) runDecoding(decode, done func()) {
 }
 
 // yieldCore times an empty job in the pool of the proposals' evidence, and calls release after the resulting pause.
+// The longest pause does not wait for that job.
 func (t *throttle) yieldCore(release func()) {
 	scheduler := t.env.Scheduler
 	queuedAt, decodingTime := scheduler.GetElapsed(), t.decodingTime
 	t.decodingTime = 0
+	release = sync.OnceFunc(release)
+	scheduler.RunAfter(min(maxPauseFactor*decodingTime, environment.RetryDelay), release)
 	scheduler.RunJob(runloop.PoolEvidence, func() {}, func() {
-		factor := min(int64((scheduler.GetElapsed()-queuedAt)/queueTimePerPause), maxPauseFactor)
-		scheduler.RunAfter(min(time.Duration(factor)*decodingTime, environment.RetryDelay), release)
+		if factor := int64((scheduler.GetElapsed() - queuedAt) / queueTimePerPause); factor < maxPauseFactor {
+			scheduler.RunAfter(time.Duration(factor)*decodingTime, release)
+		}
 	})
 }

@@ -1,0 +1,21 @@
+# V5-431: withheld shards keep `history_complete` false under load
+
+Found by a model that examined [V5-137](v5-137-late-handover.md). Open.
+
+## How it showed
+
+In the simulator, one of four validators sends another no shards of its rationales. Under steady load, the latter never reports a complete history within 15 s, although it repairs each shard.
+On saturated cores, a real replacement that missed pushes by itself stayed incomplete for about 30 s after it had rebuilt its archive. No data is lost.
+
+## Cause
+
+`history_complete` needs an instant at which no repair is queued. A repair waits 1 s for a late push, and by then the next shard is missing. The queue of evidence shards has the same rule.
+
+## Attempts
+
+- Repairing a shard of rationales at once passes the test. It was not kept: the delay keeps a congested link from fetching `t+1` shards for each late offer, and several liars could still keep one repair in progress at all times.
+- Ignoring the recent shards that the validator has not acknowledged would be safe for a handover, because a quorum of the current committee has them. It was not built: it weakens the documented meaning of `history_complete`, which the simulator's final check enforces. A handover needs a status field of its own for that.
+
+## Test
+
+`TestHistoryIsCompleteAlthoughOneAuthorWithholdsItsRationaleShards` is expected to fail.
