@@ -219,6 +219,9 @@ func (c *Client) submitClaim(ctx context.Context, claim *pb.Claim) (*verify.Deci
 	if err := secrets.ScanClaim(claim); err != nil {
 		return nil, err
 	}
+	if datesWrite(claim) {
+		c.pool.waitForValidatorClocks(ctx)
+	}
 	send := func(ctx context.Context, target *endpoint, _ []*sentRequest) (*verify.Decision, error) {
 		signed := signing.SignClaim(c.log.ID, c.key, claim, time.Now().UnixMilli()+c.GetLatestEpoch().Parameters.GetMaxProposalLifetimeMs()/2)
 		response, err := target.getService().SubmitClaim(ctx, &pb.SubmitClaimRequest{SignedClaim: signed})

@@ -227,6 +227,8 @@ type mockValidator struct {
 	omitsVersion bool
 	// logID is the value of rpc.LogIDHeader in the responses.
 	logID string
+	// clockOffset is the distance of rpc.ClockHeader from the local clock.
+	clockOffset time.Duration
 
 	address                   string
 	server                    *http.Server
@@ -313,6 +315,7 @@ func (v *mockValidator) startServer(t *testing.T, address string) {
 				response.Header().Set(rpc.ProtocolVersionHeader, "3")
 			}
 			response.Header().Set(rpc.LogIDHeader, v.logID)
+			response.Header().Set(rpc.ClockHeader, fmt.Sprint(time.Now().Add(v.clockOffset).UnixMilli()))
 			handler.ServeHTTP(response, request)
 		}),
 		TLSConfig: require.Value(identity.NewServerConfig(v.key, func([]byte) error { return nil })),

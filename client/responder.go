@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
+	"strconv"
 	"sync/atomic"
 
 	"github.com/pilgrim-cloud/declog/internal/net/identity"
@@ -26,6 +27,8 @@ type responder struct {
 	connection atomic.Pointer[rpc.CoalescingConnection]
 	// sentBytes and receivedBytes count the bodies of the requests and of the responses.
 	sentBytes, receivedBytes atomic.Int64
+	// clockMs is the value of rpc.ClockHeader in the latest response, or 0.
+	clockMs atomic.Int64
 	// phase is nil until an upload begins.
 	phase atomic.Pointer[phase]
 }
@@ -100,6 +103,8 @@ func (t poolTransport) RoundTrip(request *http.Request) (*http.Response, error) 
 	response.Body = t.limitBody(request, response.Body)
 	if tracked != nil {
 		response.Body = countingBody{response.Body, &tracked.receivedBytes}
+		clockMs, _ := strconv.ParseUint(response.Header.Get(rpc.ClockHeader), 10, 62) // time.UnixMilli accepts every such value.
+		tracked.clockMs.Store(int64(clockMs))
 	}
 	return response, nil
 }

@@ -35,7 +35,12 @@ assert.deepEqual(outcomes.map((outcome) => outcome.status === 'rejected' ? outco
 const [claim] = outcomes.flatMap((outcome) => outcome.status === 'fulfilled' ? [outcome.value] : []);
 
 const failureIndex = await client.recordResult(claim, {isApplied: false, note: 'first try'});
+// A holder whose clock is behind signs its result only after that clock has passed the validators'.
+const [clockLagMs, writtenAtMs] = [1500, readClock()];
+Date.now = () => readClock() - clockLagMs;
 const appliedIndex = await client.recordResult(claim, {isApplied: true});
+assert.ok(Date.now() >= writtenAtMs, `the result is dated ${writtenAtMs - Date.now()} ms before its write`);
+Date.now = readClock;
 assert.deepEqual([claim.index, failureIndex, appliedIndex].map((index) => runDeclog(`get ${index}`).outcome), ['claimed', 'failed', 'applied']);
 await assert.rejects(client.recordResult(claim, {isApplied: false}), {code: 'not_claimed'});
 

@@ -3,6 +3,7 @@ import {isUtf8} from 'node:buffer';
 import {createPrivateKey, randomUUID} from 'node:crypto';
 import {setTimeout as sleep} from 'node:timers/promises';
 import {buildClaim, buildDenialError, checkAuthorization, GateError, signClaim} from './claim.js';
+import {waitForValidatorClocks} from './clock.js';
 import {APIError, callMethod, createCredentials, openConnection} from './connection.js';
 import {Endpoints} from './endpoints.js';
 import {followEpochs} from './epochs.js';
@@ -201,6 +202,10 @@ export class Client {
   async #requestClaimAnswer(claim, deadlineMs, unconfirmedReceipts) {
     const refusal = await scanForSecrets(this.#options.declogPath, 'SubmitClaim', {signed_claim: {claim}}, deadlineMs);
     if (refusal) throw refusal;
+    if (claim.kind !== 'CLAIM_KIND_ACQUIRE') {
+      const cluster = {addresses: this.#endpoints.listAddresses(), credentials: this.#credentials, logId: this.#logId, membership: this.#membership, epoch: this.knownEpochs.length + 1};
+      await waitForValidatorClocks(cluster, Math.min(Number(this.#getParameters().responsive_window_ms), Math.max(deadlineMs - Date.now(), 0)));
+    }
     let sentAt = {monotonicMs: NaN, wallMs: NaN};
     const buildMessage = () => {
       if (Number.isNaN(sentAt.wallMs)) sentAt = {monotonicMs: performance.now(), wallMs: Date.now()};

@@ -95,8 +95,9 @@ export function formatRequest(message) {
  * @param {object} message Its bytes are Buffers.
  * @param {AbortSignal} signal
  * @returns {Promise<any>}
+ * @param {(headers: import('node:http').IncomingHttpHeaders) => void} [readHeaders]
  */
-export async function callMethod(socket, logId, method, message, signal) {
+export async function callMethod(socket, logId, method, message, signal, readHeaders) {
   try {
     const body = formatRequest(message);
     const headers = {'Content-Type': 'application/json', 'Declog-Log-Id': logId.toString('hex')};
@@ -109,6 +110,7 @@ export async function callMethod(socket, logId, method, message, signal) {
       if (bodyBytes < maxDiscardedBodyBytes) upload.end(body);
       else upload.setHeader('Content-Length', bodyBytes).setHeader('Expect', '100-continue').once('continue', () => upload.end(body)).flushHeaders();
     });
+    readHeaders?.(response.headers);
     const chunks = [];
     for await (const chunk of response) {
       requireCondition(socket.bytesRead <= maxResponseBytes, `response exceeds ${maxResponseBytes} bytes`);

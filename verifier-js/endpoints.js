@@ -17,7 +17,12 @@ export class Endpoints {
    * @returns {Generator<string, never>}
    */
   * generateAddresses() {
-    for (;;) yield* this.#addresses.toSorted((first, second) => Number(this.#unreachable.has(first)) - Number(this.#unreachable.has(second)));
+    for (;;) yield* this.listAddresses();
+  }
+
+  /** Returns one round of generateAddresses. */
+  listAddresses() {
+    return this.#addresses.toSorted((first, second) => Number(this.#unreachable.has(first)) - Number(this.#unreachable.has(second)));
   }
 
   /** @param {string} address */

@@ -217,7 +217,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-138](v5-138-approval-beside-revocation.md) | Closed | an approval passed after the revocation of its attestor in the same block |
 | [V5-139](v5-139-mcp-ignores-idempotency-header.md) | Closed | MCP calls ignored the header `Idempotency-Key` |
 | [V5-140](v5-140-map-iteration-changes-call-id.md) | Closed | A mapping that iterated over an object gave each retry another call ID |
-| [V5-141](v5-141-slow-recorder.md) | Open | a recorder's clock that was 1 s behind let both copies of some data be deleted |
+| [V5-141](v5-141-slow-recorder.md) | Closed | a recorder's clock that was 1 s behind let both copies of some data be deleted |
 | [V5-142](v5-142-parallel-equal-calls.md) | Closed | Parallel equal calls stay pending |
 | [V5-143](v5-143-javascript-gate-future-date.md) | Closed | the JavaScript gate passed an authorization from the future |
 | [V5-144](v5-144-fast-gateway-clock.md) | Closed | A gateway's clock that is 5 s ahead refuses approved calls |
@@ -335,8 +335,8 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-371](v5-371-refusing-holder-stops-commits.md) | Closed | one holder that refused a bundle of rationales stopped commits |
 | [V5-372](v5-372-rationales-miss-fault-targets.md) | Open | with rationales, three fault tests miss their targets |
 | [V5-360](v5-360-favorable-evidence-blocks-others.md) | Closed | Favorable evidence beyond the attempt limit blocked other authorizations |
-| [V5-361](v4-17-rewording.md#v5-361) | Open | valid variants of one resource are decided three at a time |
-| [V5-362](v5-360-favorable-evidence-blocks-others.md#v5-362) | Open | a favorable attested note beyond the attempt limit outdates older evidence of its change |
+| [V5-361](v5-361-variants-judged-three-at-a-time.md) | Open | valid variants of one resource are decided three at a time |
+| [V5-362](v5-362-favorable-items-outdate-evidence.md) | Open | a favorable attested note beyond the attempt limit outdates older evidence of its change |
 | [V5-410](v5-410-probe-blocks-test-of-socket.md) | Closed | a test hung if a probe overtook its case |
 | [V5-411](v5-411-same-bucket-name-in-another-cloud.md) | Closed | a backup under the same bucket name in another cloud is refused |
 | [V5-440](v5-440-replayed-failure-closes-claim.md) | Closed | a replayed failure let a withdrawal close a claim whose holder was writing |
@@ -344,6 +344,8 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-460](v5-460-python-rejection-without-usage.md) | Closed | the Python agent lost a rejection that came without `usage` |
 | [V5-461](v5-461-objection-checks-lower-vote-latency.md) | Closed | objection checks lowered the measured latency of the judges |
 | [V5-462](v5-462-redaction-test-without-a-control.md) | Closed | a test of a redaction passed with any key |
+| [V5-441](v5-441-single-use-denial-spares-other-changes.md) | Closed | under a policy without `single_use`, a denial withdrew only its own change |
+| [V5-442](v5-442-leader-biases-sample.md) | Open | a lying leader can choose among the samples of a draw |
 | [V5-420](v5-420-template-fails-on-secret.md) | Closed | a fallback of `try` showed that a template had failed on a secret |
 | [V5-421](v5-421-data-source-without-values.md) | Closed | a copy from a postponed, disabled or removed data source was logged |
 | [V5-422](v5-422-selected-value-in-other-attributes.md) | Closed | a selected value was logged through `tags_all`, an ARN or a provider's region |

@@ -25,9 +25,4 @@ The key had the literal resource whenever the policy attests it, and such an app
 The three attempts now always use the normalized name. No normalization knows every alias, so from version 5 on the limit of 128 also spans all resources under standing approvals (`TestOtherNamesUnderAStandingApprovalGiveNoFurtherDraws`).
 The cost: after 128 failures in one domain within the cooldown, all of that caller's changes under standing approvals there escalate. The upgrade resets this count once, because its key changes.
 
-## V5-361
-
-Open. The same model measured the cost of three pending changes. With judges that take 10 s, 9 of 24 concurrent valid changes of one resource got no decision within 60 s. Without the limit, all committed in 12 s.
-The limit stays, because without it a burst leads to a wrong commit. `TestBurstOfValidVariantsIsAdmitted` is the expected failure.
-
-A design that was not built: admit further variants into a queue, and let validators judge them at once but hold each verdict until the ledger gives its proposal an attempt, as they do for a call that precedes finality. That needs a new state in the ledger, its snapshot and the voter.
+The limit of three pending changes causes [V5-361](v5-361-variants-judged-three-at-a-time.md).

@@ -20,13 +20,8 @@ The check is complete with more than `2f` answers, or more than `f` that cite no
 - Limiting the recorded time to ledger time: under an attestor's fast clock, evidence from before a real hold would pass. A contrary item keeps its date, as in a refusal.
 - Votes only if the summary lacks an obligation's item: a client could add any old approval.
 
-## V5-362
-
-Open. An item that is attested for no obligation, such as a note, can be a hold that only a judge can read. It is still recorded, so a favorable one outdates the older evidence of the same change, though of no other. `TestFavorableNoteBeyondTheLimitBlocksNoAuthorization` is the expected failure.
-Ignoring it would be a wrong pass, and asking the judges would give draws beyond the limit.
-
 ## A wrong pass that the fix caused
 
 A model that tested it attested a status that meets the predicate, but reports a hold in a remark. Within the limit, the judges refuse that and older evidence is withdrawn. Beyond it, the check discarded the item, and a deletion on older evidence passed the gate.
 Items are now discarded only if no judge would have seen them: the bundle lacks an obligation's attested item, or more than `f` validators reject it (`TestItemThatOnlyAJudgeCouldFindContraryOutdatesOlderEvidenceBeyondTheLimit`).
-So V5-362 also covers the favorable items of a bundle that has an item for each obligation, including one that is dated ahead. A vote that states whether all obligations are met would narrow that, and was not built.
+Favorable items that a judge might have read therefore still outdate older evidence ([V5-362](v5-362-favorable-items-outdate-evidence.md)).

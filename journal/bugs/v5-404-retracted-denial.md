@@ -11,3 +11,6 @@
 **Workaround.** Operators approve the escalation, or the first owner approves again.
 
 **Test.** `TestApprovalAfterADenialSupersedesTheRefusedItem` is expected to fail. It checks the attestor's dates, so a fix in the ledger must replace it.
+
+**A second look** found no safe rule. The ledger sees only the date and the hash of an item, so it cannot tell the retracted denial from an older item that precedes the denial, which a proposer would use to omit it.
+The attestation would need a second date, of its collection. That changes a signed format and both verifiers, and was not built.

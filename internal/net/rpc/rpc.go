@@ -19,6 +19,9 @@ const LogIDHeader = "Declog-Log-Id"
 // ProtocolVersionHeader is in every response from protocol version 3 on. Earlier versions pass the read barrier for fewer requests.
 const ProtocolVersionHeader = "Declog-Protocol-Version"
 
+// ClockHeader is in the response to GetEpochs from protocol version 5 on. It has the validator's clock, in milliseconds of Unix time.
+const ClockHeader = "Declog-Clock-Ms"
+
 // MaxEpochsPerResponse bounds the proofs in one answer to GetEpochs.
 const MaxEpochsPerResponse = 16
 

@@ -15,6 +15,7 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/policy"
@@ -123,6 +124,26 @@ func TestDrawCoversTheObservationsThatWerePending(t *testing.T) {
 	if indexes := require.Value(l.readSample()).ListUnlabelled(); !slices.Equal(indexes, []uint64{0, 3}) {
 		t.Errorf("sample is %v, expected entries 0 and 3, which were admitted before the draw", indexes)
 	}
+}
+
+// Of 200 observations, 10 are errors. A sample of 80 misses them all with a probability of 0.5%.
+func TestLeaderCannotChooseASampleWithoutErrors(t *testing.T) {
+	const errorCount, choiceCount = 10, 1000
+	l := newObservedLog()
+	l.appendObservations(200)
+	l.appendDraw(80)
+	draw := l.entries[len(l.entries)-1].Entry
+	hasError := func() bool { return slices.Min(require.Value(l.readSample()).Indexes) < errorCount }
+	if !hasError() {
+		t.Fatal("the sample of an honest leader has no error")
+	}
+	var violation error
+	for delayMs := 1; delayMs <= choiceCount && violation == nil; delayMs++ {
+		if draw.LedgerTimeMs++; !hasError() {
+			violation = fmt.Errorf("a ledger time %d ms later gives a sample without an error", delayMs)
+		}
+	}
+	knownbug.ExpectFailure(t, "V5-442", violation, "without an error")
 }
 
 func TestDrawIsUniform(t *testing.T) {

@@ -67,7 +67,7 @@ func (l *Ledger) listPossibleObjections(p *proposal, items iter.Seq[itemSummary]
 			continue
 		}
 		subjects := []conflictKey{conflictKey(p.changeID[:])}
-		if slices.ContainsFunc(p.domain.Policy.Source.GetObligations(), item.describesOnlyResource) { // Such as a hold.
+		if item.describesOnlyResourceForAny(p.domain.Policy.Source.GetObligations(), l.getRules()) { // Such as a hold.
 			subjects = append(subjects, resourceKeys...)
 		}
 		for _, subject := range subjects {

@@ -172,11 +172,11 @@ func listObjections(log *genesis.Log, refusal *pb.Entry, rejecters validatorset.
 			}
 		}
 		addObjections(objectsToChange, getRefusalKey(changeKey, source))
-		if source == anySource || !slices.ContainsFunc(obligations, itemsBySource[source][0].describesOnlyResource) {
+		if source == anySource || !itemsBySource[source][0].describesOnlyResourceForAny(obligations, r) {
 			continue
 		}
 		objectsToResource := func(item *itemSummary, rejection *pb.Citation) bool {
-			return objectsToChange(item, rejection) && (!r.RequiresCitedObjections || item.describesOnlyResource(findCitedObligation(rejection, obligations)))
+			return objectsToChange(item, rejection) && (!r.RequiresCitedObjections || item.describesOnlyResource(findCitedObligation(rejection, obligations), r))
 		}
 		for _, key := range resourceKeys {
 			addObjections(objectsToResource, getRefusalKey(key, source), getRefusalKey(key, anySource))
@@ -228,7 +228,13 @@ func (item *itemSummary) isObjectionOf(rejection *pb.Citation, obligations []*pb
 }
 
 // describesOnlyResource reports whether the item is attested for an obligation that reads nothing of a change but its resource.
-func (item *itemSummary) describesOnlyResource(obligation *pb.Obligation) bool {
-	return !item.isSingleUse && item.resultDigest == nil && item.isAttestedFor(obligation) &&
+// A single-use item is about one change only if the obligation requires that: otherwise it supports, or denies, every change of the resource.
+func (item *itemSummary) describesOnlyResource(obligation *pb.Obligation, r *rules.Rules) bool {
+	isForOneChange := item.isSingleUse && (obligation.GetSingleUse() || !r.RequiresCitedObjections)
+	return !isForOneChange && item.resultDigest == nil && item.isAttestedFor(obligation) &&
 		strings.Count(obligation.GetPredicate(), "change.") == strings.Count(obligation.GetPredicate(), "change.resource")
+}
+
+func (item *itemSummary) describesOnlyResourceForAny(obligations []*pb.Obligation, r *rules.Rules) bool {
+	return slices.ContainsFunc(obligations, func(obligation *pb.Obligation) bool { return item.describesOnlyResource(obligation, r) })
 }

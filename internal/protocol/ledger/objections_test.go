@@ -128,3 +128,27 @@ func TestHoldWithdrawsEverySpellingOfItsResource(t *testing.T) {
 		h.requireClaim(test.expected, proposerName, commit)
 	}
 }
+
+// The attestor signs every approval and denial for a single use, also under a stored policy that accepts one approval for all changes of its resource.
+func TestSingleUseDenialWithdrawsTheOtherChangesThatItsObligationCovers(t *testing.T) {
+	for isSingleUse, expected := range map[bool]pb.ClaimDenial{false: withdrawnByRefusal, true: accepted} {
+		h := startHarness(t, genesistest.New(4, signing.Ed25519Verifier{}, snapshotEveryBlock, func(source *pb.Genesis) {
+			for _, edited := range source.GetConfiguration().GetPolicies() {
+				if approval := edited.GetObligations()[0]; edited.GetDomain() == "firewall" {
+					approval.Predicate, approval.SingleUse = "value.decision == 'approved' && value.resource == change.resource", isSingleUse
+				}
+			}
+		}))
+		attestDecision := func(resource string) *pb.Item {
+			item := h.attestSingleUse(resource, 0)
+			item.Kind, item.Attestation.Attestor = "approval", "approval-service"
+			return item
+		}
+		commit := h.commitWithEvidence("orders", attestDecision("orders"))
+		h.decideWithEvidence(refused, newCitingRejection(1, 1), "orders/", attestDecision("orders/")) // Another change of the same resource.
+		h.requireClaim(expected, proposerName, commit)
+		if expected != accepted {
+			h.requireClaim(accepted, proposerName, h.commitWithEvidence("orders", attestDecision("orders")))
+		}
+	}
+}

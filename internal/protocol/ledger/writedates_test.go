@@ -1,10 +1,8 @@
 package ledger
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -173,19 +171,25 @@ func TestFaultyIngressPostdatesAResultByAtMostTheResponsiveWindow(t *testing.T) 
 	h.applyChanges(h.commitDependent("primary", "replica"))
 }
 
+// A client waits until its clock has passed that of an honest validator, or for 3 s, which ledger time then reflects.
 func TestResultOfASlowHolderThroughALyingIngressOutdatesEarlierEvidence(t *testing.T) {
 	const lagMs = 900
-	h := newWindowHarness(t, signing.ProtocolVersion, 1)
-	replica := h.commitDependent("replica")
-	h.requireClaim(accepted, proposerName, replica)
-	backup := h.attestItem("primary", "replica")
-	backup.Attestation.IssuedAtMs += lagMs / 2
-	h.recordThroughIngress(replica, 0) // The true time is lagMs later.
-	h.runFor(lagMs)
-	h.queueClaims(2, h.signClaim(pb.ClaimKind_CLAIM_KIND_ACQUIRE, proposerName, h.commitWithEvidence("primary", backup)))
-	var violation error
-	if h.executeBlock(0).Entries[0].Entry.GetClaim().GetDenial() == accepted {
-		violation = errors.New("evidence from before the result passes the gate")
+	for name, recordResult := range map[string]func(*harness, uint64){
+		"holder's clock": func(h *harness, index uint64) { h.sendAhead(lagMs, resultApplied, index) },
+		"ledger time": func(h *harness, index uint64) {
+			h.runFor(h.Log.Parameters.GetResponsiveWindowMs())
+			h.recordThroughIngress(index, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newWindowHarness(t, signing.ProtocolVersion, 1)
+			replica := h.commitDependent("replica")
+			h.requireClaim(accepted, proposerName, replica)
+			backup := h.attestItem("primary", "replica")
+			backup.Attestation.IssuedAtMs += lagMs / 2 // The write ends lagMs after ledger time.
+			recordResult(h, replica)
+			h.runFor(lagMs)
+			h.requireClaim(conflict, proposerName, h.commitWithEvidence("primary", backup))
+		})
 	}
-	knownbug.ExpectFailure(t, "V5-141", violation, "passes the gate")
 }

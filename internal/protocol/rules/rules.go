@@ -120,6 +120,7 @@ type Rules struct {
 	// NormalizesNames lets restrictions and conflicts cover every spelling of a resource, and lets no resource write a reserved key.
 	NormalizesNames bool
 	// RequiresCitedObjections infers no objection from an unsupported obligation, and takes none from an item about another change.
+	// A single-use item is about the whole resource if its obligation reads only that and has no single_use.
 	RequiresCitedObjections bool
 	// KeepsObjectionOrder keeps the time of each objection with the index of its own refusal.
 	KeepsObjectionOrder bool

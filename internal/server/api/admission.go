@@ -101,6 +101,9 @@ func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Reques
 		response.Header().Set(rpc.EpochHeader, strconv.FormatUint(epoch, 10))
 	}
 	response.Header().Set(rpc.ProtocolVersionHeader, strconv.Itoa(signing.ProtocolVersion))
+	if request.URL.Path == declogv1connect.DecisionServiceGetEpochsProcedure {
+		response.Header().Set(rpc.ClockHeader, strconv.FormatInt(time.Now().UnixMilli(), 10))
+	}
 	if request.Method == http.MethodHead {
 		response.Header().Set(rpc.LogIDHeader, a.config.Log.ID.String())
 	}
