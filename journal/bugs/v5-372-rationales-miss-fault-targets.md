@@ -5,7 +5,7 @@ The model that fixed [P1](p1-vote-precedes-its-rationale.md) found it by giving 
 | Test | Target | With rationales |
 |---|---|---|
 | `TestFaultyLeadersDelayDecisionsBriefly` | 225 ms to 1.5 s, by fault | 8 of 11 faults miss it, by up to 0.7 s |
-| `TestPausingSurvivorsOfAZoneLossEndNoTerm` | 99% within 3 s | 81%, with a p99 of 3.9 s. After unrelated changes of the timing, 100% and 2.7 s |
+| `TestPausingSurvivorsOfAZoneLossEndNoTerm` | 99% within 3 s | 81%, with a p99 of 3.9 s. After unrelated changes of the timing, seed 0 meets the target, and seeds 1 and 2 give 84% and 77% |
 | `TestSlowEvidenceBesideAWaivedLineageUsesMostOfTheLinks` | 50 decisions/s | 44 |
 
 `TestAdmissionFollowsALineageWithSlowLinks` also falls just below its 9.9 decisions/s then. The zone losses of `TestCommitsContinueWithoutAZone` and the bounds of 10 s pass.
