@@ -11,8 +11,3 @@ Known from [the limits on request bodies](../decisions/admission.md).
 **Test.** `TestStalledUploadsOfEqualSharesExcludeNoOtherClient`, in which a slow upload and a complete one survive.
 
 **Cost.** Only at that limit, an honest upload below 64 KiB/s is aborted and retried.
-
-## SB3 remains
-
-With the default `max_bundle_bytes` and 512 MiB, eight concurrent bundles of 16 MB peaked at 434 MiB. The excess needs a raised `max_bundle_bytes`, and less memory than the manual asks for.
-`TestLargestAdmittedBundleFitsBesideThePushesOfPeers` is an expected failure. Refusing bundles above a 32nd of the budget would end it, but also the single large bundles that work today.

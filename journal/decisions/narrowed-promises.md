@@ -25,7 +25,7 @@ That was by reading, except for X23. Each verdict is one of four:
 | X13 | Without a quorum, no evidence is served, and entries for 5 minutes | Necessary | A cut-off validator cannot know of a redaction or revocation. `--read-only` serves all, and the 5 minutes are P12 |
 | X14 | Authorizations from before 0.4 pass no gate | Necessary | The earlier ledger did not record the conflicts that a claim now checks, so passing them is unsafe. Proposing them again restores them |
 | X15 | A conflict or a full record can deny a valid commit | Necessary; the record's size is a trade | Passing outdated evidence was unsafe. A full record denies only evidence that is older than what it covers, and a record on disk would avoid that |
-| X16 | `memory_bytes` is a soft limit | Open: [SB3](../bugs/l22-stalled-uploads-exclude-clients.md#sb3-remains) | Large concurrent bundles exceed it. Refusing a bundle that cannot fit is necessary |
+| X16 | `memory_bytes` is a soft limit | [SB3](../bugs/sb3-concurrent-large-bundles.md) is fixed | Refusing a bundle that cannot fit beside concurrent ones is necessary |
 | X17 | Work can wait 5 s, and longer from 512 KiB; stalled uploads; goodput in a flood | Trade; restored ([L22](../bugs/l22-stalled-uploads-exclude-clients.md)); open: [V5-114](../bugs/v5-114-overload-of-links.md) | The queue absorbs bursts, and large bundles are paced to the links, whose speed has no bound. A flood can still fill them. The lower goodput is the known delay P14 |
 | X18 | A full hot window stops a validator, and admission pauses earlier | Necessary; open: [V4-1](../bugs/v4-1-small-window-pauses-admission.md) | A bounded disk must stop or delete unarchived data. The permanent stall is [fixed](../bugs/l48-small-hot-window-stops-commits.md) |
 | X19 | Liars can store invented rationales | Necessary | If rationales are durable, a liar's text has the form of a verbose judge's. Only the budget is a choice |

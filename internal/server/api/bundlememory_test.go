@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,10 +11,8 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/server/load"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -24,7 +21,7 @@ const smallestMemoryBytes, largeBundleBytes = 512 << 20, 16 << 20
 
 func TestBundleThatAloneExceedsTheMemoryBudgetIsRefused(t *testing.T) {
 	const largestBundleBytes = 256 << 20
-	require.NoError(t, Config{MemoryBytes: load.DefaultMemoryBytes}.checkBundleFits(largestBundleBytes+bundle.MaxManifestBytes))
+	require.NoError(t, Config{MemoryBytes: 8 << 30}.checkBundleFits(largestBundleBytes+bundle.MaxManifestBytes))
 	ctx := context.WithValue(t.Context(), callerKey{}, caller{client: &genesis.Client{}})
 	request := &pb.SubmitRequest{Evidence: &pb.Evidence{Contents: slices.Repeat([][]byte{make([]byte, largeBundleBytes)}, 5)}}
 	_, err := (&service{config: Config{MemoryBytes: smallestMemoryBytes}}).prepareSubmission(ctx, nil, request)
@@ -43,11 +40,11 @@ func TestLimitsOnConcurrentBundlesFitIntoABudgetOfTwelveLargestBundles(t *testin
 	}
 }
 
+// SB3.
 func TestLargestAdmittedBundleFitsBesideThePushesOfPeers(t *testing.T) {
-	const bundleBytes = smallestMemoryBytes / bundleMemoryFactor
-	var violation error
-	if totalBytes := (bundleMemoryFactor + concurrentPushCount) * bundleBytes; (Config{MemoryBytes: smallestMemoryBytes}).checkBundleFits(bundleBytes) == nil {
-		violation = fmt.Errorf("a bundle of %d bytes is admitted, and takes %d with the pushes of %d peers; memory_bytes is %d", bundleBytes, totalBytes, concurrentPushCount, smallestMemoryBytes)
+	config := Config{MemoryBytes: smallestMemoryBytes}
+	for _, bundleBytes := range []int64{smallestMemoryBytes / bundleMemoryFactor, 40_000_000, largeBundleBytes + 2<<20} {
+		require.ErrorContains(t, config.checkBundleFits(bundleBytes), "memory_bytes")
 	}
-	knownbug.ExpectFailure(t, "SB3", violation, "is admitted")
+	require.NoError(t, config.checkBundleFits(int64(genesis.NewDefaultParameters().GetMaxBundleBytes())+bundle.MaxManifestBytes))
 }
