@@ -7,6 +7,9 @@
 **Cause.** S3 reports a legal hold and a retention only for one version at a time. No listing shows them, and setting one changes neither the ETag nor the date.
 
 **Why it stays.** Promise W14 covers any hold on any version, so an answer needs at least one request for each version after the query's arrival. Promise W12 bounds the query at 60 s. For every rate of the store, some bucket cannot meet both, and the error is the safe result.
+
+**Attempts.** The test's store answers about 1,300 requests per second, the measured rate. It still timed out with 256 concurrent requests instead of 32, and with one request for each version instead of two. Both changes were discarded.
+
 The designs below were examined on paper only.
 
 | Design | Fault |

@@ -11,4 +11,7 @@ The tester's script passed once with a build whose default window was 10 s, afte
 
 **Still open** if entries of that period have left the hot window, as in the tester's script. The archive may then hold the only record of a withdrawal. Undoing V5-241 would forward withdrawn calls, which is worse.
 
+**A failed attempt.** A call whose commit is its first generation skipped the failed search. The test below then passed. But an evicted call also starts at its first generation, so `TestRunningInstanceFindsTheWithdrawalOfAnEvictedCall`, with an unreadable archive, forwarded a withdrawn call.
+A fix needs the ledger to keep withdrawals by claim ID. Since [V5-474](v5-474-denial-during-archive-outage.md), the search also covers the cooldown.
+
 **Test.** `TestNewInstanceDoesNotNeedTheArchiveWithinTheExecutionWindow` is expected to fail.
