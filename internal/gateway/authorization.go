@@ -119,15 +119,11 @@ func (e *exchange) advanceGeneration(ctx context.Context, decision *verify.Decis
 	}
 	isOwn := e.hasSubmitted(decision)
 	if isAuthorization(final) {
-		if !isOwn {
-			if err := e.checkAuthorization(ctx, decision, final); err != nil {
-				return err
-			}
+		err := e.advanceAuthorization(ctx, decision, final, isOwn)
+		if errors.Is(err, errEnded) && !e.call.isRecurring {
+			return cmp.Or(e.checkOtherExecutors(ctx, final), err)
 		}
-		if err := e.checkWithdrawals(ctx, final); err != nil {
-			return err
-		}
-		return e.claimAuthorization(ctx, final)
+		return err
 	}
 	if !isOwn && !e.isStateCurrent {
 		if _, err := e.checkExecution(ctx, nil); err != nil {
@@ -145,6 +141,19 @@ func (e *exchange) advanceGeneration(ctx context.Context, decision *verify.Decis
 		return e.answerEscalation(ctx, final)
 	}
 	return newEntryAnswer(statusRefused, final, "%s", final.Describe())
+}
+
+// advanceAuthorization is advanceGeneration for a commit or an approval. isOwn means that this request has submitted decision.
+func (e *exchange) advanceAuthorization(ctx context.Context, decision, authorization *verify.Decision, isOwn bool) error {
+	if !isOwn {
+		if err := e.checkAuthorization(ctx, decision, authorization); err != nil {
+			return err
+		}
+	}
+	if err := e.checkWithdrawals(ctx, authorization); err != nil {
+		return err
+	}
+	return e.claimAuthorization(ctx, authorization)
 }
 
 // checkAuthorization returns nil if the request may claim the authorization that an earlier one has got with decision.

@@ -193,13 +193,35 @@ const version4UnforwardedNote = "not forwarded"
 
 // answerClaimed handles an authorization that is claimed although the call's claim ID lets the request claim. It never returns nil.
 func (e *exchange) answerClaimed(ctx context.Context, authorization *verify.Decision) error {
-	return cmp.Or(e.answerOwnClaim(ctx, authorization), error(newEntryAnswer(statusUnknown, authorization,
-		"entry %d is claimed, and no claim of this gateway was found; another executor may have executed the call, so it was not forwarded", authorization.Index)))
+	return cmp.Or(e.answerOwnClaim(ctx, authorization), newOtherExecutorAnswer(authorization))
+}
+
+func newOtherExecutorAnswer(authorization *verify.Decision) error {
+	return newEntryAnswer(statusUnknown, authorization,
+		"entry %d is claimed, and no claim of this gateway was found; another executor may have executed the call, so it was not forwarded", authorization.Index)
+}
+
+// checkOtherExecutors returns nil if no executor but a gateway of this client was granted authorization.
+// It searches the log, because the ledger reports an expiry in place of a claim.
+func (e *exchange) checkOtherExecutors(ctx context.Context, authorization *verify.Decision) error {
+	for grant, err := range e.cluster.Search(ctx, &pb.SearchQuery{ClaimOf: &authorization.Index, Outcome: pb.Outcome_OUTCOME_CLAIMED}, authorization.Index) {
+		if err != nil {
+			return fmt.Errorf("search for the claims on entry %d: %w", authorization.Index, err)
+		} else if claim := grant.GetClaim(); claim.GetClient() != e.clientName || !slices.Contains(e.listOwnClaimIDs(authorization), claim.GetClaimId()) {
+			return newOtherExecutorAnswer(authorization)
+		}
+	}
+	return nil
+}
+
+// listOwnClaimIDs returns the claim ID of the call, and that which release 0.4 used for authorization.
+func (e *exchange) listOwnClaimIDs(authorization *verify.Decision) []string {
+	return []string{e.call.getClaimID(), authorization.GetProposal().GetIdempotencyKey()}
 }
 
 // answerOwnClaim returns nil if no gateway of this client has claimed authorization.
 func (e *exchange) answerOwnClaim(ctx context.Context, authorization *verify.Decision) error {
-	for _, claimID := range []string{e.call.getClaimID(), authorization.GetProposal().GetIdempotencyKey()} {
+	for _, claimID := range e.listOwnClaimIDs(authorization) {
 		switch state, err := e.cluster.GetClaimState(ctx, claimID, authorization.Index); {
 		case errors.Is(err, client.ErrNotFound):
 			continue

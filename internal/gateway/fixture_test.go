@@ -247,6 +247,8 @@ type faultyCluster struct {
 	// firstRetainedIndex has the effect of retention on the reads of claims.
 	firstRetainedIndex atomic.Uint64
 	failsSearches      atomic.Bool
+	// firstUnexpiredIndex has the effect of an expiry on the queries about each earlier authorization.
+	firstUnexpiredIndex uint64
 	// firstHotTimeMs has the effect of an unreadable archive on each search that starts before it.
 	firstHotTimeMs int64
 	// ledgerTimeMargin replaces that of the instance unless it is 0.
@@ -338,7 +340,11 @@ func (c *faultyCluster) SubmitExclusiveClaim(ctx context.Context, request client
 	if c.dropsResults && request.Kind != pb.ClaimKind_CLAIM_KIND_QUERY {
 		return nil, context.DeadlineExceeded
 	}
-	return c.runStep(request.Kind, func() (*verify.Decision, error) { return c.Client.SubmitExclusiveClaim(ctx, request) })
+	answer, err := c.runStep(request.Kind, func() (*verify.Decision, error) { return c.Client.SubmitExclusiveClaim(ctx, request) })
+	if err == nil && request.Kind == pb.ClaimKind_CLAIM_KIND_QUERY && len(request.EntryIndexes) > 0 && request.EntryIndexes[0] < c.firstUnexpiredIndex {
+		answer.Entry.GetClaim().Denial = pb.ClaimDenial_CLAIM_DENIAL_EXPIRED
+	}
+	return answer, err
 }
 
 // instance is a running gateway. Instances of one fixture share only the log.

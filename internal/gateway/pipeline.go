@@ -74,8 +74,9 @@ type pipeline struct {
 
 	// generations has the latest generation that this instance has seen of a call.
 	generations *lru.Cache[callID, generation]
-	// escalations has the index of a call's latest escalation, and withdrawals that of its latest withdrawn authorization. Both can outlast its idempotency key.
-	escalations, withdrawals           *lru.Cache[callID, uint64]
+	// escalations has the index of a call's latest escalation, withdrawals that of its latest withdrawn authorization, and denials that of its latest denial.
+	// All can outlast its idempotency key.
+	escalations, withdrawals, denials  *lru.Cache[callID, uint64]
 	escalationCursor, withdrawalCursor logCursor
 	admissions                         openAdmissions
 	// knownLogSize is a lower bound of the log's size.
@@ -93,8 +94,9 @@ func newPipeline(lifetime context.Context, config *Config, logger *slog.Logger) 
 		cancellationLimiter: newLimiter(config.Limits, cancellationBurstFactor),
 		metrics:             newMetrics(), logger: logger, lifetime: lifetime, shutdownTimeout: 2 * time.Minute, ledgerTimeMargin: time.Minute,
 		generations: newCache[callID, generation](cachedCallCount), escalations: newCache[callID, uint64](cachedEscalationCount),
-		withdrawals: newCache[callID, uint64](cachedEscalationCount), refusedFacts: newCache[uint64, signing.Digest](cachedCallCount),
-		submissions: map[generation]*task[*verify.Decision]{},
+		withdrawals: newCache[callID, uint64](cachedEscalationCount), denials: newCache[callID, uint64](cachedEscalationCount),
+		refusedFacts: newCache[uint64, signing.Digest](cachedCallCount),
+		submissions:  map[generation]*task[*verify.Decision]{},
 	}
 	p.escalationCursor.indexEntries, p.withdrawalCursor.indexEntries = p.indexEscalations, p.indexWithdrawals
 	p.admissions.cursor.indexEntries, p.admissions.grants = p.indexAdmissions, map[string]*verify.Decision{}

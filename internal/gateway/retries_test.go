@@ -20,6 +20,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -366,6 +367,51 @@ func TestRetryNamesTheClaimOfAnotherExecutor(t *testing.T) {
 	requireText(t, retry.body, "another executor")
 	requireEqual(t, retry.entry, commit.Index)
 	f.requireCounts(1, 0)
+}
+
+// V5-473.
+func TestClaimOfAnotherExecutorOutlastsItsAuthorization(t *testing.T) {
+	f := newFixture(t)
+	const unclaimedCall = "PUT /files/approved-unclaimed"
+	crashing := f.startFaultyInstance(&faultyCluster{dropsClaims: true}, nil)
+	crashing.requireStatus(statusUnavailable, approvedCall)
+	crashing.requireStatus(statusUnavailable, unclaimedCall)
+	commits := f.requireCounts(2, 0)
+	require.Value(f.admin.ClaimOnce(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: "pipeline"}, commits[0]))
+	require.Value(f.admin.RecordResult(t.Context(), "pipeline", true, "", commits[0].Index))
+	gateway := f.startFaultyInstance(&faultyCluster{firstUnexpiredIndex: commits[1].Index + 1}, nil)
+	requireText(t, gateway.requireStatus(statusUnknown, approvedCall).body, "another executor")
+	gateway.requireStatus(statusForwarded, unclaimedCall)
+	f.requireCounts(3, 1)
+}
+
+// V5-474. The search for escalations needs the unreadable archive, and validators have evicted the escalation's key.
+func TestDenialRefusesACallWhoseEscalationIsNotIndexed(t *testing.T) {
+	f := newFixture(t)
+	restriction := f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftRestriction("freeze", "", f.prefix+"/*", nil, time.Now())
+	})
+	denial := f.resolveEscalation(f.startInstance().requireStatus(statusPending, approvedCall).entry, false)
+	f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftRestrictionRelease("end of the freeze", "", restriction.Index)
+	})
+	gateway := f.startFaultyInstance(&faultyCluster{keySuffix: ":later", firstHotTimeMs: time.Now().Add(-retryWindow / 2).UnixMilli()}, nil)
+	for range 2 {
+		requireEqual(t, gateway.requireStatus(statusRefused, approvedCall).entry, denial)
+	}
+	gateway.requireStatus(statusForwarded, approvedCall, "Idempotency-Key: new")
+	f.requireCounts(3, 1)
+}
+
+func TestOpenEscalationAnswersARetryWhileTheArchiveIsUnreadable(t *testing.T) {
+	f := newFixture(t)
+	escalation := f.startInstance().requireStatus(statusPending, escalatedCall).entry
+	gateway := f.startFaultyInstance(&faultyCluster{keySuffix: ":later", firstHotTimeMs: time.Now().Add(-retryWindow / 2).UnixMilli()}, nil)
+	var err error
+	if retry := require.Value(gateway.sendRequest(t.Context(), escalatedCall)); retry.status != statusUnavailable && retry.entry != escalation {
+		err = fmt.Errorf("the call was decided again in entry %d, expected escalation %d", retry.entry, escalation)
+	}
+	knownbug.ExpectFailure(t, "V5-475", err, "decided again")
 }
 
 // addDecisions returns an editEvidence that attests a copy of the approval for each decision, with an approver of its own.

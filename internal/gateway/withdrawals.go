@@ -17,13 +17,34 @@ import (
 // The ledger denies only the claim of a withdrawn authorization. A call can get another one, for example once validators have evicted
 // its first key, so no request claims before this instance has indexed the withdrawals up to the request's latest entry.
 
-// checkWithdrawals is checkKnownWithdrawal after all entries up to authorization are indexed.
+// checkWithdrawals is checkKnownWithdrawal and checkKnownDenial after all entries up to authorization are indexed.
 func (e *exchange) checkWithdrawals(ctx context.Context, authorization *verify.Decision) error {
 	e.raiseKnownLogSize(authorization.Index + 1)
 	if err := e.advanceCursor(ctx, &e.withdrawalCursor); err != nil {
 		return fmt.Errorf("search for a withdrawal of the call: %w", err)
 	}
-	return e.checkKnownWithdrawal(ctx)
+	if err := e.checkKnownWithdrawal(ctx); err != nil {
+		return err
+	}
+	return e.checkKnownDenial(ctx, authorization)
+}
+
+// checkKnownDenial refuses, for the cooldown, a commit that follows the operators' denial of the call. It does not need the index of escalations.
+func (e *exchange) checkKnownDenial(ctx context.Context, authorization *verify.Decision) error {
+	id := e.call.computeID()
+	index, isIndexed := e.denials.Get(id)
+	if !isIndexed || index > authorization.Index || authorization.Outcome != pb.Outcome_OUTCOME_COMMITTED {
+		return nil
+	}
+	denial, err := e.cluster.GetByIndex(ctx, index)
+	if err != nil && !errors.Is(err, client.ErrNotFound) { // Retention may have deleted it.
+		return fmt.Errorf("read denial %d: %w", index, err)
+	}
+	if e.ledgerTimeMs = max(e.ledgerTimeMs, authorization.Entry.GetLedgerTimeMs()); err == nil && e.isInCooldown(denial) {
+		return newEntryAnswer(statusRefused, denial, "%s", denial.Describe())
+	}
+	e.removeIndex(e.denials, id, index)
+	return nil
 }
 
 // checkKnownWithdrawal returns a refusal until the execute-by time of the call's latest withdrawn authorization.
@@ -55,15 +76,17 @@ func (e *exchange) checkKnownWithdrawal(ctx context.Context) error {
 }
 
 func (p *pipeline) indexWithdrawals(ctx context.Context, firstIndex uint64) error {
-	var maxAge time.Duration
-	if firstIndex == 0 { // A withdrawal matters only until the execute-by time of its authorization, and older entries may need the archive.
+	var maxAge, maxDenialAge time.Duration
+	if firstIndex == 0 { // A withdrawal matters only until the execute-by time of its authorization, and a denial for the cooldown. Older entries may need the archive.
 		current, err := p.cluster.GetRecentConfiguration(ctx)
 		if err != nil {
 			return err
 		}
-		maxAge = findLongestExecutionWindow(current) + p.ledgerTimeMargin
+		maxAge = findLongestPeriod(current, (*pb.Parameters).GetExecutionWindowMs) + p.ledgerTimeMargin
+		maxDenialAge = min(findLongestPeriod(current, (*pb.Parameters).GetCooldownMs), retryWindow) + p.ledgerTimeMargin
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return p.indexDenials(ctx, firstIndex, maxDenialAge) })
 	for _, outcome := range []pb.Outcome{pb.Outcome_OUTCOME_WITHDRAWN, pb.Outcome_OUTCOME_LABELLED} {
 		group.Go(func() error {
 			for entry, err := range p.searchRecent(ctx, &pb.SearchQuery{Outcome: outcome}, firstIndex, maxAge) {
@@ -80,13 +103,25 @@ func (p *pipeline) indexWithdrawals(ctx context.Context, firstIndex uint64) erro
 	return group.Wait()
 }
 
-// findLongestExecutionWindow covers all epochs up to that of current, because an authorization keeps the window of its epoch.
+func (p *pipeline) indexDenials(ctx context.Context, firstIndex uint64, maxAge time.Duration) error {
+	for denial, err := range p.searchRecent(ctx, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_RESOLVED_DENIED}, firstIndex, maxAge) {
+		if err != nil {
+			return err
+		}
+		if g, isOwn := parseGeneration(denial); isOwn && denial.GetProposal().GetClient() == p.clientName {
+			p.raiseIndex(p.denials, g.callID, denial.Index)
+		}
+	}
+	return nil
+}
+
+// findLongestPeriod covers all epochs up to that of current, because an entry keeps the periods of its epoch.
 // It assumes retryWindow for an epoch whose proof current lacks.
-func findLongestExecutionWindow(current *genesis.Log) time.Duration {
-	windowMs := current.Parameters.GetExecutionWindowMs()
+func findLongestPeriod(current *genesis.Log, getPeriodMs func(*pb.Parameters) int64) time.Duration {
+	windowMs := getPeriodMs(current.Parameters)
 	for epoch := uint64(genesis.Epoch); epoch < current.GetEpoch(); epoch++ {
 		if start := current.FindEpoch(epoch); start != nil {
-			windowMs = max(windowMs, start.Parameters.GetExecutionWindowMs())
+			windowMs = max(windowMs, getPeriodMs(start.Parameters))
 		} else {
 			windowMs = max(windowMs, retryWindow.Milliseconds())
 		}

@@ -327,6 +327,11 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-470](v5-470-suspended-gate.md) | Closed | a gate passed on an old answer after a suspension of its machine |
 | [V5-471](v5-471-hold-ends-with-namespace.md) | Closed | a forced finalization ended the hold on a namespace's claims |
 | [V5-472](v5-472-denied-call-after-eviction.md) | Closed | a call that operators had denied was forwarded after a failed retry |
+| [V5-473](v5-473-claim-of-other-executor-expires.md) | Closed | a call that another executor had applied was forwarded after its authorization ended |
+| [V5-474](v5-474-denial-during-archive-outage.md) | Closed | a gateway that started during an archive outage forwarded a denied call |
+| [V5-475](v5-474-denial-during-archive-outage.md#v5-475) | Open | such a gateway decides a call with an open escalation again |
+| [SB3](sb3-concurrent-large-bundles.md) | Closed | concurrent large bundles exceeded `memory_bytes` |
+| [N107](n107-four-validators-cannot-replace-one.md) | Open | four validators with `f` = 1 cannot replace one |
 | [V5-480](v5-480-executed-mcp-call-recorded-as-failed.md) | Closed | an executed MCP call was recorded as failed, and each retry executed it again |
 | [V5-481](v5-481-example-client-follows-redirect.md) | Closed | the gateway's example client followed a redirect with its token |
 | [V5-350](v5-350-slow-links-replace-leaders.md) | Open | links of 10 KB/s replace honest leaders |
