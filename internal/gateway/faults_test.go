@@ -132,6 +132,7 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
 	const instanceCount, callerCount, callsPerCaller, requestsPerCall = 3, 8, 5, 6
+	const maxLastSendCount = 20
 	deployment, cluster := startCluster(t.TempDir(), "../../cmd/declog/testdata/error-free-judges.toml")
 	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
 	f := newFixtureInCluster(t, deployment)
@@ -206,7 +207,13 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 			evictionCount.Add(1)
 		}
 	}
-	sendCall("last", newSeededRandom(3))
+	// On starved CPUs, even a call without faults can be pending in each of its requests.
+	for lastRandom, sendCount := newSeededRandom(3), 0; sendCount < maxLastSendCount; sendCount++ {
+		sendCall("last", lastRandom)
+		if requestCount, _ := upstream.getRecord("last"); requestCount > 0 {
+			break
+		}
+	}
 	for number := range instances {
 		instances[number].Load().stop()
 	}

@@ -360,6 +360,8 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-483](v5-483-no-anchor-before-first-seal.md) | Closed | a backup served an item that was redacted before the first seal |
 | [V5-484](v5-484-export-stops-at-later-redaction.md) | Closed | the export of a backup stopped at a later redaction |
 | [V5-485](v5-485-joining-node-exits.md) | Closed | a joining validator exited if its `[peers]` named a later member |
+| [V5-486](v5-486-export-of-old-follower.md) | Closed | an export that release 0.4 continued after the upgrade looked like a fork |
+| [V5-487](v5-487-gateway-fault-test-without-a-call.md) | Closed | the gateways' fault test failed once on starved CPUs |
 
 ## The open bugs of release 0.3
 

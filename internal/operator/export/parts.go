@@ -152,6 +152,9 @@ func (p part) checkHistory(ctx context.Context, cluster *client.Client, director
 		}
 		if digest, _ := file.Lookup(lastEntryKey); err == nil && digest != audit.HashEntry(last.Entry) {
 			err = errors.New("it has another entry there")
+			if manifest == nil {
+				err = fmt.Errorf("%w, or release 0.4 exported %s from upgraded validators; if 'declog audit --receipt' passes, delete that part and export again", err, p.formatName())
+			}
 		}
 		if err != nil {
 			return fmt.Errorf("the log is not shown to have the exported entry %d: %w", p.endIndex-1, err)
