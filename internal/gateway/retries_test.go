@@ -403,6 +403,24 @@ func TestDenialRefusesACallWhoseEscalationIsNotIndexed(t *testing.T) {
 	f.requireCounts(3, 1)
 }
 
+// V5-476. The call has an unclaimed commit when operators deny its older escalation.
+func TestDenialOfAnOlderEscalationRefusesAnUnclaimedCommit(t *testing.T) {
+	f := newFixture(t)
+	restriction := f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftRestriction("freeze", "", f.prefix+"/*", nil, time.Now())
+	})
+	crashing := f.startFaultyInstance(&faultyCluster{dropsClaims: true}, nil)
+	escalation := crashing.requireStatus(statusPending, approvedCall).entry
+	f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftRestrictionRelease("end of the freeze", "", restriction.Index)
+	})
+	crashing.requireStatus(statusUnavailable, approvedCall)
+	gateway := f.startInstance()
+	denial := f.resolveEscalation(escalation, false)
+	requireEqual(t, gateway.requireStatus(statusRefused, approvedCall).entry, denial)
+	f.requireCounts(2, 0)
+}
+
 func TestOpenEscalationAnswersARetryWhileTheArchiveIsUnreadable(t *testing.T) {
 	f := newFixture(t)
 	escalation := f.startInstance().requireStatus(statusPending, escalatedCall).entry

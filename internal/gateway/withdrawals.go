@@ -29,11 +29,11 @@ func (e *exchange) checkWithdrawals(ctx context.Context, authorization *verify.D
 	return e.checkKnownDenial(ctx, authorization)
 }
 
-// checkKnownDenial refuses, for the cooldown, a commit that follows the operators' denial of the call. It does not need the index of escalations.
+// checkKnownDenial refuses each commit of the call for the cooldown after operators have denied any of its escalations. It does not need the index of escalations.
 func (e *exchange) checkKnownDenial(ctx context.Context, authorization *verify.Decision) error {
 	id := e.call.computeID()
 	index, isIndexed := e.denials.Get(id)
-	if !isIndexed || index > authorization.Index || authorization.Outcome != pb.Outcome_OUTCOME_COMMITTED {
+	if !isIndexed || authorization.Outcome != pb.Outcome_OUTCOME_COMMITTED {
 		return nil
 	}
 	denial, err := e.cluster.GetByIndex(ctx, index)
