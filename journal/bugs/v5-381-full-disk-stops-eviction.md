@@ -1,6 +1,6 @@
 # V5-381: a full disk stops eviction
 
-Found by a model that tested the fix of [V5-113](v5-113-backlog-fills-disk.md). Open: two fixes lost data, and were removed.
+Found by a model that tested the fix of [V5-113](v5-113-backlog-fills-disk.md). Partly fixed, by the third attempt. The first two lost data, and were removed.
 
 ## How it showed
 
@@ -31,8 +31,19 @@ Without the refusal, the clients' retries used up a reserve of 4 MiB within 1.5 
 A model that tested it deleted the objects of some segments from all stores, and then let another file nearly fill each disk. All validators evicted those segments from their half-full windows, in 5 of 5 runs. Without early eviction, they rebuilt them from the windows.
 The check of the archive probes only the oldest and the newest object, and a segment that is known to be missing still counted as archived until the peers' next reports. Ordinary eviction had the same fault, which is fixed as [V5-430](v5-430-eviction-trusts-unread-objects.md).
 
+## The third fix
+
+It restores the second, with two changes.
+
+- Early eviction is a condition of `needsTrim`, so the reads of V5-430 precede it. It is off until the archive has set an eviction limit.
+- A disk that is short of space counts like a window that is 7/8 full. So a validator whose own object store is down evicts what it has just read from `t+1+f` peers. Without that, such a validator still stayed down.
+
+On four processes, a validator with a 36 MiB disk, a 64 MiB window and a read-only object store never stopped during 1,800 proposals, and then rebuilt its objects.
+The case that had lost data lost nothing in 5 of 5 runs: all 8 deleted objects were rebuilt, all validators evicted early, and `audit` passed. The same script made the second fix lose entries.
+
+The two tests above now also cover the eviction limit and a missing object store. The cost is that of the second fix.
+
 ## What is left
 
-A validator with a full disk stays down until the operator frees space. `scale/small-disk-fills-before-eviction` is the expected failure.
-Eviction now reads a partition's objects first, which removes the cause of the second fix's loss. That fix was not restored, because no second model could have tested the combination in this release.
-A third attempt can restore it, with its early eviction as a condition of `needsTrim`, so that the same reads precede it.
+A validator evicts nothing while it catches up, or while too little is archived. If it uses up the reserve in that time, it stays down until the operator frees space, because the other ingresses keep sending it shards.
+`scale/small-disk-fills-while-nothing-is-sealed` is the expected failure, with an outage of all object stores. A quota that `statfs` does not report starts no early eviction.

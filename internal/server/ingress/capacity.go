@@ -126,6 +126,8 @@ func (in *Ingress) checkWindow() error {
 		return fmt.Errorf("%w: its hot window of %d bytes is full of data that is not archived yet, is within the idempotency window, "+
 			"belongs to undecided proposals, or was written since the last snapshot",
 			ErrUnavailable, usage.LimitBytes)
+	} else if usage.IsDiskNearlyFull {
+		return fmt.Errorf("%w: the disk of its data_directory is nearly full", ErrUnavailable)
 	}
 	return nil
 }

@@ -51,6 +51,11 @@ func (n *node) superviseSessions(ctx context.Context) error {
 			return err
 		}
 		n.logger.Error("replica stopped", "error", err, "retry_in", reopenInterval)
+		if isDiskFull(err) {
+			if err := storage.ReleaseReserve(n.getStoreOptions()); err != nil {
+				n.logger.Error("deleting the reserve file failed", "error", err)
+			}
+		}
 		select {
 		case <-time.After(reopenInterval):
 		case <-ctx.Done():

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -129,6 +130,8 @@ func newStore(options *Options) (*Store, error) {
 		frontiers: map[uint64][][]byte{},
 		blocks:    map[signing.Digest]storedBlock{},
 		dissents:  dissentSet{},
+
+		diskLimitBytes: math.MaxUint64,
 	}
 	store.log.preallocationBytes = int64(min(preallocationBytes, store.hotBytes/preallocationsPerWindow))
 	store.log.usesSpare = options.SegmentBytes >= minFillStepBytes*fillStepsPerSegment && store.hotBytes/minSegmentsPerWindow >= uint64(options.SegmentBytes)
@@ -176,6 +179,7 @@ func (s *Store) loadDirectory(options Options) (*Recovered, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.measureDiskSpace()
 	recovered.SnapshotParts, recovered.Checkpoint = parts, checkpoint
 	return recovered, nil
 }

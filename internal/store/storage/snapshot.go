@@ -34,6 +34,7 @@ func (s *Store) reclaimSpace() error {
 	}
 	defer s.snapshotMutex.Unlock()
 	return s.runSticky(func() error {
+		s.measureDiskSpace()
 		for count := 0; count < 2 && s.isReclaimDue(); count++ {
 			current := s.snapshots.current
 			if err := s.writeSnapshot(current.Height, current.LogSize, s.snapshots.currentParts); err != nil {
@@ -52,7 +53,8 @@ func (s *Store) isReclaimDue() bool {
 	if len(s.snapshots.currentParts) == 0 {
 		return false
 	}
-	return s.isRotationOverdue() || s.exceedsReclaimThreshold() && (w.RemovedBytes < w.getTrimmedBytes() || s.isTrimDue() && w.precedesScan(s.snapshots.current))
+	needsSpace := s.exceedsReclaimThreshold() || s.getFileBytes() > s.diskLimitBytes
+	return s.isRotationOverdue() || needsSpace && (w.RemovedBytes < w.getTrimmedBytes() || s.isTrimDue() && w.precedesScan(s.snapshots.current))
 }
 
 func (s *Store) writeSnapshot(height, logSize uint64, parts [][]byte) error {

@@ -72,7 +72,7 @@ type Store struct {
 	closeMutex    sync.RWMutex // read-locked by every blocking method
 	isClosed      bool
 	scrubMutex    sync.Mutex // guards losses
-	snapshotMutex sync.Mutex // guards snapshots and the next five fields
+	snapshotMutex sync.Mutex // guards snapshots and the next seven fields
 	flushMutex    sync.Mutex // serializes writes of derived data
 	syncMutex     sync.Mutex // serializes writes of the log
 
@@ -80,6 +80,7 @@ type Store struct {
 	removedPartitionCount, removedSegmentCount uint32
 	rootFiles                                  []startupFile
 	scrubbedFileIndex                          int
+	hasCheckedReserve, hasReportedLowSpace     bool
 
 	mutex               sync.Mutex // guards the fields below; never held during I/O
 	failure             error
@@ -99,12 +100,14 @@ type Store struct {
 	unindexedSegments   uint32 // the index may lack the shards and rationales of segments below this
 	lostSegmentCount    int
 	storedBytes         uint64
+	diskLimitBytes      uint64 // the size of the files above which the disk has too little free space
 	window              window
 	sizeSamples         []sizeSample
 	archived            Position
 	irreplaceableHeight uint64
 	evictionLimit       *Position // nil before the first SetEvictionLimit
 	isEvictionSuspended bool
+	isDiskNearlyFull    bool
 	awaitsBucket        bool
 	rationaleQueue      rationaleQueue
 }

@@ -140,7 +140,7 @@ func (s *Store) SetEvictionLimit(limit Position) {
 // EvictionCandidate is the history from Start to End of the partitions that the hot window has no room for.
 type EvictionCandidate struct {
 	Start, End Position
-	// IsUrgent means that the usage exceeds admissionThreshold.
+	// IsUrgent means that the usage exceeds admissionThreshold or the disk limit.
 	IsUrgent bool
 }
 
@@ -153,7 +153,8 @@ func (s *Store) FindEvictionCandidate() (candidate EvictionCandidate, isFound bo
 	for s.needsTrim(end) {
 		end++
 	}
-	return EvictionCandidate{s.window.getStart(first), s.window.getStart(end), s.exceedsWindow(first, admissionThreshold)}, end > first
+	isUrgent := s.exceedsWindow(first, admissionThreshold) || s.exceedsDiskLimit(first)
+	return EvictionCandidate{s.window.getStart(first), s.window.getStart(end), isUrgent}, end > first
 }
 
 // GetLowWatermark returns the history that the store may lack without reporting a gap. It does not block.
@@ -226,6 +227,8 @@ type WindowUsage struct {
 	UnsealedBytes uint64
 	// IsFull means that the data which cannot be deleted yet leaves no room for new proposals.
 	IsFull bool
+	// IsDiskNearlyFull means that the disk has less free space than a reserve file takes. Eviction needs that rest.
+	IsDiskNearlyFull bool
 	// KeepsIrreplaceable means that only SetIrreplaceableHeight prevents the next eviction. No other validator's window fills then.
 	KeepsIrreplaceable bool
 	// ReserveBytes is what claims may still add. It leaves room for the blocks of an idle log.
@@ -257,13 +260,14 @@ func (s *Store) GetWindowUsage() WindowUsage {
 		usage.KeepsIrreplaceable = s.isSealed(*oldest.End) && !s.isArchived(oldest) && s.isIrreplaceable(trimmedCount)
 	}
 	usage.KeepsIrreplaceable = usage.KeepsIrreplaceable || s.awaitsBucket
+	usage.IsDiskNearlyFull = s.isDiskNearlyFull
 	usage.UnsealedBytes = s.getUnsealedBytes(usage.PinnedBytes)
 	usage.ReserveBytes = s.hotBytes - min(usage.PinnedBytes, s.hotBytes)
 	if maxBytes := s.hotBytes + s.hotBytes/(2*partitionsPerWindow); isBlocked {
 		usage.ReserveBytes = min(usage.ReserveBytes, maxBytes-min(usage.UsedBytes, maxBytes))
 	}
 	end := partitions[pinned].End
-	usage.NeedsSeal = usage.IsFull && pinned == len(partitions)-1 || (usage.IsFull || s.exceedsWindow(pinned, sealThreshold)) && end != nil && !s.isSealed(*end)
+	usage.NeedsSeal = usage.IsFull && pinned == len(partitions)-1 || (usage.IsFull || s.isDiskNearlyFull || s.exceedsWindow(pinned, sealThreshold)) && end != nil && !s.isSealed(*end)
 	// A partition ends only with a manifest, which needs a first snapshot. It would otherwise grow until it pins the whole window.
 	usage.NeedsSeal = usage.NeedsSeal || s.storedBytes-partitions[len(partitions)-1].FirstByte > s.hotBytes/partitionsPerWindow*3/2
 	// Archived data also stays until a snapshot covers it, and the interval of snapshots is not bounded in bytes.
@@ -327,14 +331,21 @@ func (s *Store) isTrimDue() bool {
 }
 
 // needsTrim reports whether the partition at position is archived and has no room, once the earlier ones are trimmed.
-// Above admissionThreshold that includes history which only other validators have archived, unless it is irreplaceable.
+// Above admissionThreshold or the disk limit that includes history which only other validators have archived, unless it is irreplaceable.
 func (s *Store) needsTrim(position int) bool {
 	oldest := s.window.Partitions[position]
 	if oldest.End == nil {
 		return false
 	}
 	isReplaceable := s.isSealed(*oldest.End) && !s.isIrreplaceable(position)
-	return s.isArchived(oldest) && s.exceedsWindow(position, evictionThreshold) || isReplaceable && s.exceedsWindow(position, admissionThreshold)
+	return s.isArchived(oldest) && s.exceedsWindow(position, evictionThreshold) || isReplaceable && s.exceedsWindow(position, admissionThreshold) ||
+		(s.isArchived(oldest) || isReplaceable) && s.exceedsDiskLimit(position)
+}
+
+// exceedsDiskLimit reports whether the data from position on leaves too little free space on the disk.
+// It is false before the first SetEvictionLimit, so that no early eviction bypasses that limit.
+func (s *Store) exceedsDiskLimit(position int) bool {
+	return s.evictionLimit != nil && s.getUsedBytes(position) > s.diskLimitBytes
 }
 
 // getFileBytes includes the files of trimmed partitions.
