@@ -33,6 +33,9 @@ const maxGenerationsPerRequest = 3
 
 // authorizeCall returns nil once this request has claimed a commit or an approval.
 func (e *exchange) authorizeCall(ctx context.Context) error {
+	if err := e.requireEscalationIndex(ctx); err != nil {
+		return err
+	}
 	if err := e.checkKnownWithdrawal(ctx); err != nil {
 		return err
 	}

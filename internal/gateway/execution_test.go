@@ -161,10 +161,9 @@ func TestNothingIsForwardedWhileWithdrawalsCannotBeSearched(t *testing.T) {
 }
 
 // V5-405.
-func TestNewInstanceDoesNotNeedTheArchiveBeforeTheExecutionWindow(t *testing.T) {
+func TestNewInstanceDoesNotNeedTheArchiveBeforeTheRetryWindow(t *testing.T) {
 	f := newFixture(t)
-	window := time.Duration(f.admin.GetLog().Parameters.GetExecutionWindowMs()) * time.Millisecond
-	f.startFaultyInstance(&faultyCluster{firstHotTimeMs: time.Now().Add(-2 * window).UnixMilli()}, nil).requireStatus(statusForwarded, approvedCall)
+	f.startFaultyInstance(&faultyCluster{firstHotTimeMs: time.Now().Add(-retryWindow - time.Hour).UnixMilli()}, nil).requireStatus(statusForwarded, approvedCall)
 }
 
 func TestNewInstanceDoesNotNeedTheArchiveWithinTheExecutionWindow(t *testing.T) {

@@ -80,7 +80,7 @@ func (g *Gateway) Connect(ctx context.Context, cluster Cluster, clientName strin
 	select {
 	case <-loaded:
 	case <-startCtx.Done():
-		g.pipeline.logger.Warn("search for escalations and withdrawals is still running, so writes wait for the withdrawals and denials, and a late retry may be decided again")
+		g.pipeline.logger.Warn("search for escalations and withdrawals is still running, so writes wait for it")
 	}
 	for _, upstream := range g.mcpUpstreams {
 		if err := upstream.checkTools(ctx); err != nil {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"sync"
 	"time"
@@ -85,7 +86,7 @@ func (p *pipeline) searchRecent(ctx context.Context, query *pb.SearchQuery, firs
 // followLog indexes the escalations and withdrawals of all instances, and closes loaded after its first search.
 // It finds an escalation before validators evict its key, because operators may need days.
 func (p *pipeline) followLog(loaded chan<- struct{}) {
-	interval := min(time.Duration(p.cluster.GetLog().GetIdempotencyWindowMs())*time.Millisecond/4, maxIndexInterval)
+	interval := min(p.getIdempotencyWindow()/4, maxIndexInterval)
 	p.refreshIndexes()
 	close(loaded)
 	for waitForDelay(p.lifetime, interval) {
@@ -94,12 +95,36 @@ func (p *pipeline) followLog(loaded chan<- struct{}) {
 }
 
 func (p *pipeline) refreshIndexes() {
-	logSize, err := p.cluster.GetLogSize(p.lifetime)
+	if err := p.loadIndexes(p.lifetime); err != nil && p.lifetime.Err() == nil {
+		p.logger.Warn("search for escalations and withdrawals failed", "error", err)
+	}
+}
+
+func (p *pipeline) loadIndexes(ctx context.Context) error {
+	startedAt := time.Now()
+	logSize, err := p.cluster.GetLogSize(ctx)
+	if err != nil {
+		return err
+	}
+	p.raiseKnownLogSize(logSize)
+	err = errors.Join(p.advanceCursor(ctx, &p.withdrawalCursor), p.advanceCursor(ctx, &p.escalationCursor))
 	if err == nil {
-		p.raiseKnownLogSize(logSize)
-		err = errors.Join(p.advanceCursor(p.lifetime, &p.withdrawalCursor), p.advanceCursor(p.lifetime, &p.escalationCursor))
+		p.indexedAt.Store(&startedAt)
 	}
-	if err != nil && p.lifetime.Err() == nil {
-		p.logger.Warn("search for escalations and withdrawals failed, so a late retry may escalate again", "error", err)
+	return err
+}
+
+// requireEscalationIndex returns nil once the index has each escalation whose key the validators may have evicted.
+func (p *pipeline) requireEscalationIndex(ctx context.Context) error {
+	if indexedAt := p.indexedAt.Load(); indexedAt != nil && time.Since(*indexedAt) < p.getIdempotencyWindow()/2 {
+		return nil
 	}
+	if err := p.loadIndexes(ctx); err != nil {
+		return fmt.Errorf("search for a withdrawal or an escalation of the call: %w", err)
+	}
+	return nil
+}
+
+func (p *pipeline) getIdempotencyWindow() time.Duration {
+	return time.Duration(p.cluster.GetLog().GetIdempotencyWindowMs()) * time.Millisecond
 }

@@ -78,7 +78,9 @@ type pipeline struct {
 	// All can outlast its idempotency key.
 	escalations, withdrawals, denials  *lru.Cache[callID, uint64]
 	escalationCursor, withdrawalCursor logCursor
-	admissions                         openAdmissions
+	// indexedAt is the start of the latest search that has advanced both cursors to the end of the log.
+	indexedAt  atomic.Pointer[time.Time]
+	admissions openAdmissions
 	// knownLogSize is a lower bound of the log's size.
 	knownLogSize atomic.Uint64
 	// refusedFacts has the result of hashFacts by the index of a refusal.

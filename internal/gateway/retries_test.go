@@ -20,7 +20,6 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/governance"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -386,7 +385,7 @@ func TestClaimOfAnotherExecutorOutlastsItsAuthorization(t *testing.T) {
 }
 
 // V5-474. The search for escalations needs the unreadable archive, and validators have evicted the escalation's key.
-func TestDenialRefusesACallWhoseEscalationIsNotIndexed(t *testing.T) {
+func TestDeniedCallIsNotForwardedWhileTheArchiveIsUnreadable(t *testing.T) {
 	f := newFixture(t)
 	restriction := f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
 		return state.DraftRestriction("freeze", "", f.prefix+"/*", nil, time.Now())
@@ -396,11 +395,13 @@ func TestDenialRefusesACallWhoseEscalationIsNotIndexed(t *testing.T) {
 		return state.DraftRestrictionRelease("end of the freeze", "", restriction.Index)
 	})
 	gateway := f.startFaultyInstance(&faultyCluster{keySuffix: ":later", firstHotTimeMs: time.Now().Add(-retryWindow / 2).UnixMilli()}, nil)
+	gateway.requireStatus(statusUnavailable, approvedCall)
+	gateway = f.startFaultyInstance(&faultyCluster{keySuffix: ":later"}, nil)
 	for range 2 {
 		requireEqual(t, gateway.requireStatus(statusRefused, approvedCall).entry, denial)
 	}
 	gateway.requireStatus(statusForwarded, approvedCall, "Idempotency-Key: new")
-	f.requireCounts(3, 1)
+	f.requireCounts(2, 1)
 }
 
 // V5-476. The call has an unclaimed commit when operators deny its older escalation.
@@ -421,15 +422,13 @@ func TestDenialOfAnOlderEscalationRefusesAnUnclaimedCommit(t *testing.T) {
 	f.requireCounts(2, 0)
 }
 
-func TestOpenEscalationAnswersARetryWhileTheArchiveIsUnreadable(t *testing.T) {
+func TestOpenEscalationIsNotDecidedAgainWhileTheArchiveIsUnreadable(t *testing.T) {
 	f := newFixture(t)
 	escalation := f.startInstance().requireStatus(statusPending, escalatedCall).entry
 	gateway := f.startFaultyInstance(&faultyCluster{keySuffix: ":later", firstHotTimeMs: time.Now().Add(-retryWindow / 2).UnixMilli()}, nil)
-	var err error
-	if retry := require.Value(gateway.sendRequest(t.Context(), escalatedCall)); retry.status != statusUnavailable && retry.entry != escalation {
-		err = fmt.Errorf("the call was decided again in entry %d, expected escalation %d", retry.entry, escalation)
-	}
-	knownbug.ExpectFailure(t, "V5-475", err, "decided again")
+	gateway.requireStatus(statusUnavailable, escalatedCall)
+	requireEqual(t, f.startFaultyInstance(&faultyCluster{keySuffix: ":later"}, nil).requireStatus(statusPending, escalatedCall).entry, escalation)
+	f.requireCounts(1, 0)
 }
 
 // addDecisions returns an editEvidence that attests a copy of the approval for each decision, with an approver of its own.

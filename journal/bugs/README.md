@@ -329,7 +329,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-472](v5-472-denied-call-after-eviction.md) | Closed | a call that operators had denied was forwarded after a failed retry |
 | [V5-473](v5-473-claim-of-other-executor-expires.md) | Closed | a call that another executor had applied was forwarded after its authorization ended |
 | [V5-474](v5-474-denial-during-archive-outage.md) | Closed | a gateway that started during an archive outage forwarded a denied call |
-| [V5-475](v5-474-denial-during-archive-outage.md#v5-475) | Open | such a gateway decides a call with an open escalation again |
+| [V5-475](v5-475-open-escalation-decided-again.md) | Closed | a gateway without its index decided an escalated call again |
 | [V5-476](v5-476-denial-of-older-escalation.md) | Closed | the denial of an older escalation did not stop a call's unclaimed commit |
 | [SB3](sb3-concurrent-large-bundles.md) | Closed | concurrent large bundles exceeded `memory_bytes` |
 | [N107](n107-four-validators-cannot-replace-one.md) | Open | four validators with `f` = 1 cannot replace one |
