@@ -49,6 +49,9 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [OA8](oa8-backup-serves-redacted-item.md) | Closed | a read-only backup served a redacted item |
 | [P1](p1-vote-precedes-its-rationale.md) | Closed | a rationale was lost with its author's disk just after the vote |
 | [P12](p12-cut-off-validator-serves-revoked-key.md) | Open | a cut-off validator serves earlier entries to a revoked key |
+| [P20](p20-read-among-liars-times-out.md) | Open | a read of archived evidence among liars times out |
+| [HA2](ha2-clock-error-makes-proposals-need-the-archive.md) | Open | after a long clock error, every proposal needs the archive |
+| [HA6](ha6-full-certificate-times-out.md) | Open | the full certificate of an archived decision with widely spread votes times out |
 | [P23](p23-final-log-read-too-early.md) | Closed | a fault run's final log was two entries short of a checkpoint |
 | [P24](p24-long-block-interval.md) | Closed | a long block interval broke the 10 s |
 | [V4-1](v4-1-small-window-pauses-admission.md) | Open | a small hot window paused admission for four evidence timeouts |

@@ -22,3 +22,6 @@ The new schedule also left `TestSignedRationalesSurviveCrashesOfTheirAuthor` wit
 
 **Review of those tests,** by a model that did not write the changes. The first is as strict: its timeout is unchanged, and it fails if no ballot requests a seal.
 The second stopped at its first checked vote, and so checked only one on seed 0. It now always runs 12 crashes, which check 9 to 21 votes on seeds 0 to 7, and passes.
+
+**A failed attempt at the remainder.** The interval between early seals was lowered from 2 s to 0.5 s, and then to 0. The window that holds 3 s of writes filled in both cases, so that interval is not the only cause.
+The other delays before an eviction were not measured. The change would also need a rule of protocol version 5, and was not kept.

@@ -26,3 +26,6 @@ There the successor also asks the departed validator for its earlier texts (V5-2
 **Cost.** One timeout of 10 s, and then the evidence and a search for each text.
 
 **What remains.** The client's scan of a validator that was down for long can outlast the command's timeout. A longer timeout helps, because the scan resumes within one command. `TestScanOfADepartureDoesNotReadEachEntryWithoutItsVote` is expected to fail.
+
+**A failed attempt.** The scan read ranges of 256 entries through `ReadLog`. With full pages, that test took under 0.1 s. With the mock's pages of 2 entries, it still timed out.
+A validator chooses the size of its pages, and the scan can use a range only once it has its last entry. So short pages could keep it from any progress within the 3 s of a survey, where single reads resume at each entry. The time also stays proportional to the outage. It was not kept.
