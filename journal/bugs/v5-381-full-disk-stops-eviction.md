@@ -40,6 +40,7 @@ It restores the second, with two changes.
 
 On four processes, a validator with a 36 MiB disk, a 64 MiB window and a read-only object store never stopped during 1,800 proposals, and then rebuilt its objects.
 The case that had lost data lost nothing in 5 of 5 runs: all 8 deleted objects were rebuilt, all validators evicted early, and `audit` passed. The same script made the second fix lose entries.
+In a variant, the other file filled all four disks completely under load. In 14 of 15 runs each validator stopped once and recovered, and `audit` passed. In one, a proposal got no decision within a minute, and a store was down; its logs were not kept. The reserve had only 2 MiB there.
 
 The two tests above now also cover the eviction limit and a missing object store. The cost is that of the second fix.
 
