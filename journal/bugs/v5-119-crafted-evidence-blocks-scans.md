@@ -11,5 +11,7 @@ Found by a model that tested the API.
 **Rejected.** Time slices keep the memory of every suspended scan, so the number of clients would bound the memory. A time limit would make a refusal depend on the load. Charging each rule's real cost would refuse logs that pass today.
 
 **Test.** `TestScanWaitsOnlyForScansOfItsOwnLength`.
+The script passed without reaching a long scan, because the work limit refused its items within 2 s and it ignored that error. With 450,000 repetitions instead of 600,000 it reaches one, and it now fails on such a refusal.
+In one run each, the third client then waited over 130 s on release 0.4, and under 1 s with the fix.
 
 **Cost.** Four long scans can hold memory instead of two, and each gets a fifth of the CPUs instead of a third. A scan that needs over 22 s still waits behind a crafted one.

@@ -43,6 +43,43 @@ That was by reading, except for X23. Each verdict is one of four:
 | X31 | A receipt does not prove its waiver | Restored for new logs; open: [L31](../bugs/l31-receipt-does-not-prove-waiver.md) | `verify` accepts it in a log from before 0.5, and no gate does |
 | X32 | Bugs against old promises | [P24](../bugs/p24-long-block-interval.md) and [MB2](../bugs/mb2-withheld-votes-stop-slow-quorum.md) restored; open: V5-320, P20, HA6 | P15 is a known delay, and also has an expected failure |
 
+## Departures of release 0.5
+
+A model that wrote none of the code compared [the changed promises](../../CHANGELOG.md#promises-that-have-changed) with the list of promises of release 0.4, whose IDs the table uses.
+It read the manual, the journal and parts of the code, and ran only the tests of V5-490 and V5-491. The verdicts are those above.
+
+| ID | Departure | Verdict | Reason |
+|---|---|---|---|
+| C7 | Liars can delay commits after a second heal | Open: [V5-320](../bugs/v5-320-extended-term-after-second-heal.md) | Relayed proposals would avoid it. The changelog had listed it as an exception to the promise, which is unchanged |
+| C10 | Minimums of 3 of 8, and 1 of 2 | Necessary | With the old ones, a change [committed beyond a rejection budget](../bugs/l24-minimum-and-budget.md). Awaiting every member instead would let one liar stop commits |
+| C18 | A proposal beyond the attempt limit can take votes | Necessary; the search limit is a trade | Otherwise used attempts [hide a hold](../bugs/v5-131-further-wrong-passes.md), against G4. An index would avoid the votes beyond a search of 16 MiB |
+| C21 | A proposal that is older than the retained entries is refused | Necessary | It has the bytes of a retry whose decision is deleted |
+| C21 | An undated proposal that cannot commit is decided again | Open: [V5-490](../bugs/v5-490-undated-proposal-decided-twice.md) | A refusal would avoid it. It had been described as intended |
+| C24 | A vote can have no rationale | Necessary in a stall; a trade before a deadline | A digest before its text is durable [loses the text](../bugs/p1-vote-precedes-its-rationale.md), and an unbounded wait [breaks C7](../bugs/v5-370-unbounded-wait-for-rationale.md). The ledger could [wait longer](../bugs/v5-412-backlog-omits-rationales.md) at a deadline |
+| C2, C6 | A validator that was absent beyond retention needs empty directories | Necessary | It cannot tell its own history from [a second one](../bugs/l2-expired-validator-installs-second-history.md) |
+| C34, S9 | A bundle may have a 32nd of `memory_bytes`, not an eighth | Trade | The refusal [keeps the budget](../bugs/sb3-concurrent-large-bundles.md). Admission that is coordinated across ingresses could keep the old size |
+| G4 | Only an objection about the same change or resource withdraws | Necessary | The old rule let [favorable evidence](../bugs/v5-45-favorable-evidence-withdraws.md) withdraw another client's commit |
+| G4 | Items beyond the attempt limit outdate older evidence | Necessary; open: [V5-362](../bugs/v5-362-favorable-items-outdate-evidence.md) | Otherwise a hold is ignored. Favorable items can count too |
+| G18 | Only reads of listed services commit | Necessary | A verb does not show whether a read [returns a credential](../bugs/v5-39-reads-that-return-credentials.md) |
+| G21 | Variants share three attempts | Necessary; open: [V5-361](../bugs/v5-361-variants-judged-three-at-a-time.md) | 128 draws [committed a rewording](../bugs/v4-17-rewording.md). The limit of 128 remains, and both also cover a policy that attests only the content or only the resource |
+| G23 | The predicates on attested records have a total cost | Trade | It [bounds one client's work](../bugs/v4-56-summed-predicate-cost.md), and fails closed. The value of the limit is a choice |
+| K14 | The JavaScript client needs the executable | Trade | A scan before the request is necessary. [WebAssembly](../bugs/l18-liar-stores-secret-of-javascript-client.md) would need no executable |
+| K16, K18 | A malformed rejection counts | Necessary | As an abstention it [removed a veto](../bugs/v5-15-agents-lose-rejections.md) |
+| O11 | One more validator can be removed | Trade | [Only the manual changed](../bugs/v5-107-removal-limit.md). A refusal would keep the old sentence, but adds no safety and forbids a replacement among four |
+| T2, T8 | More deletions and rules escalate, and fewer changes are exempt | Necessary | The plan does not show [newer data](../bugs/l13-data-written-after-plan.md), or [what a tag means](../bugs/l14-exempt-tag.md) |
+| T4 | More listed arguments are errors | Necessary; open: V4-36, [V5-424](../bugs/v5-424-harmless-selectors-refused.md) | Terraform drops the marks of selectors. Some harmless plans are refused too |
+| T15 | The pipeline of release 0.4 escalates | Necessary | A plan does not show whether it has read the current tags |
+| V3, V5 | A sample counts near-duplicates, and a missing valid vote only for `epsilon` | Necessary | Both old rules [weakened](../bugs/v5-11-sample-drops-errors.md) the [profile](../bugs/v5-12-missing-votes-weaken-profile.md) |
+| V13 | A team approves fewer changes | Necessary; the reach of a denial is a trade | V13 only limits teams, so nothing contradicts it. The ledger cannot tell [a rewording](../bugs/v5-129-team-overrides-denial.md) from another change of the resource |
+| W3 | An equal write without a key is a retry, or invalid | Necessary | A [lost response](../bugs/l10-retry-without-a-key.md) gives the gateway the same bytes |
+| W3 | An executed call is `unknown` after a JSON-RPC error | Necessary | The error [proves nothing](../bugs/v5-480-executed-mcp-call-recorded-as-failed.md) |
+| W3 | An executed HTTP write is `failed` if its server answers with 400 to 429 | Trade | This is an assumption about the server. An open claim would avoid it, but then every rejected write needs an operator |
+| W3 | No other executor may apply a gateway's commits | Open: [V5-491](../bugs/v5-491-retry-leaves-second-commit.md) | It had been described as a rule for users |
+| W11 | A second item repeats the denials | No departure | The first item [still has all records](../bugs/v5-319-collected-denial-withdraws-nothing.md) |
+
+The new limit on secrets in plain HTTP requests holds: a liar has the bytes before anything can refuse them.
+The limit on unmarked Terraform values named the case of [L17](../bugs/l17-old-name-from-secret.md), which a refusal avoids. That example is deleted, and L17 stays open.
+
 ## The manual
 
 Two sentences of [Promises](../../docs/reference/promises.md) claimed more than the code does, and were corrected. "Most canaries" omitted the three quarters of X29. A faulty server costs a call 1 s, but [a reader of `FollowLog` 5 s](../bugs/v4-40-follower-lag.md).
