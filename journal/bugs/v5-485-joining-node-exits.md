@@ -6,7 +6,9 @@ Found by a model that tested the operators' tools.
 
 **Cause.** A node checks those names against the epochs that it knows. Its seeds give no epoch to a key outside the committee, so it knew only genesis.
 
-**Fix.** A node that waits to join logs the unknown names and keeps waiting, and `preflight` accepts them. The check runs again with the epoch that includes its key.
+**Fix.** A node that waits to join logs the unknown names and keeps waiting, and `preflight` warns of them. The check runs again with the epoch that includes its key.
+
+**A regression.** `preflight` first accepted those names silently. A model that tested the fix misspelled one on two joining nodes. Both exited after the change from four to six, and commits stopped.
 
 **Test.** `TestJoiningNodeWithUnknownPeerNameWaitsForItsEpoch`.
 

@@ -14,19 +14,22 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	"github.com/pilgrim-cloud/declog/internal/operator/collection"
 	"github.com/pilgrim-cloud/declog/internal/operator/export"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// serveBackup backs up a log with one decision, calls continueLog, and serves the backup read-only with the current object stores.
+// serveBackup backs up a log with one decision and its label, calls continueLog, and serves the backup read-only with the current object stores.
 func serveBackup(ctx context.Context, t *testing.T, continueLog func(*Cluster, *verify.Decision)) (reader *client.Client, decision *verify.Decision) {
 	cluster, generator := startTestCluster(ctx, t, 4, require.Value(scenario.Load(errorFreeScenarioPath)))
 	generated := require.Value(generator.Generate(0, workload.Options{}))
 	decision = require.Value(cluster.Client.Submit(ctx, client.Request{Change: generated.Change, Bundle: generated.Bundle}))
-	waitForEachStatus(ctx, t, cluster, func(status *pb.GetStatusResponse) bool { return status.GetLogSize() == 1 })
+	submitDraftedAction(ctx, t, cluster, func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftLabel("test", decision, false)
+	})
+	waitForEachStatus(ctx, t, cluster, func(status *pb.GetStatusResponse) bool { return status.GetLogSize() == 2 })
 	restartCluster(t, cluster, func(directory string) error { return os.CopyFS(directory+".old", os.DirFS(directory)) })
 	continueLog(cluster, decision)
 	restartCluster(t, cluster, func(directory string) error {
@@ -35,7 +38,7 @@ func serveBackup(ctx context.Context, t *testing.T, continueLog func(*Cluster, *
 		require.NoError(t, os.RemoveAll(directory))
 		return os.Rename(directory+".old", directory)
 	}, "--read-only")
-	waitForEachStatus(ctx, t, cluster, func(status *pb.GetStatusResponse) bool { return status.GetLogSize() == 1 })
+	waitForEachStatus(ctx, t, cluster, func(status *pb.GetStatusResponse) bool { return status.GetLogSize() == 2 })
 	reader = require.Value(client.Open(require.Value(client.ReadConfig(cluster.deployment.GetClientConfigPath()))))
 	t.Cleanup(reader.Close)
 	removeLaterPin(ctx, t, cluster.deployment, reader)
@@ -71,12 +74,10 @@ func TestBackupWithholdsAndExportsAnEntryThatWasRedactedBeforeTheFirstSeal(t *te
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	reader, decision := serveBackup(ctx, t, func(cluster *Cluster, decision *verify.Decision) {
-		state, item := require.Value(cluster.Client.GetGovernance(ctx)), require.Value(cluster.Client.GetManifest(ctx, decision)).GetItems()[0]
-		draft := require.Value(governance.NewDraft(state, require.Value(state.DraftRedaction("test", [][]byte{item.GetDigest()}, decision.Entry))))
-		for _, path := range cluster.deployment.ListOperatorKeyPaths(state.Log) {
-			require.NoError(t, draft.Sign(require.Value(signing.ReadKeyFile(path))))
-		}
-		require.Value(cluster.Client.SubmitAction(ctx, draft.Signed))
+		item := require.Value(cluster.Client.GetManifest(ctx, decision)).GetItems()[0]
+		submitDraftedAction(ctx, t, cluster, func(state governance.State) (*pb.SignedAction, error) {
+			return state.DraftRedaction("test", [][]byte{item.GetDigest()}, decision.Entry)
+		})
 		for validator := range cluster.nodes {
 			pattern := filepath.Join(cluster.GetDataDirectory(validator), "archive", "*", "anchor-sealed-*")
 			for !slices.ContainsFunc(require.Value(filepath.Glob(pattern)), func(path string) bool { return filepath.Ext(path) == "" }) {
@@ -95,5 +96,9 @@ func TestBackupWithholdsAndExportsAnEntryThatWasRedactedBeforeTheFirstSeal(t *te
 	}.Run(ctx))
 	if !slices.Equal(exportedIndexes, []uint64{0}) {
 		t.Errorf("the export has the entries %d, expected entry 0", exportedIndexes)
+	}
+	cases := collection.Export{Cluster: reader, Policies: require.Value(collection.ReadPolicies(reader.GetLog(), nil)), Directory: t.TempDir()}
+	if counts := require.Value(cases.WriteCases(ctx)); counts["skipped: the evidence is redacted or deleted"] != 1 {
+		t.Errorf("the counts of cases are %v, expected one with redacted evidence", counts)
 	}
 }

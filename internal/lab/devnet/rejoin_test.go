@@ -16,6 +16,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 func startRejoinTest(t *testing.T) (context.Context, *Cluster) {
@@ -38,12 +39,20 @@ func changeMembership(ctx context.Context, t *testing.T, cluster *Cluster, edit 
 // submitOperations returns the epoch after the change.
 func submitOperations(ctx context.Context, t *testing.T, cluster *Cluster, operations ...*pb.Operation) uint64 {
 	t.Helper()
+	return submitDraftedAction(ctx, t, cluster, func(state governance.State) (*pb.SignedAction, error) {
+		return state.DraftChange("test", operations...)
+	}).Configuration.GetEpoch()
+}
+
+// submitDraftedAction signs with the keys of all operators.
+func submitDraftedAction(ctx context.Context, t *testing.T, cluster *Cluster, draftAction func(governance.State) (*pb.SignedAction, error)) *verify.Decision {
+	t.Helper()
 	d, state := cluster.deployment, require.Value(cluster.Client.GetGovernance(ctx))
-	draft := require.Value(governance.NewDraft(state, require.Value(state.DraftChange("test", operations...))))
+	draft := require.Value(governance.NewDraft(state, require.Value(draftAction(state))))
 	for _, path := range d.ListOperatorKeyPaths(state.Log) {
 		require.NoError(t, draft.Sign(require.Value(signing.ReadKeyFile(path))))
 	}
-	return require.Value(cluster.Client.SubmitAction(ctx, draft.Signed)).Configuration.GetEpoch()
+	return require.Value(cluster.Client.SubmitAction(ctx, draft.Signed))
 }
 
 func waitForHandover(ctx context.Context, t *testing.T, cluster *Cluster, epoch uint64) {

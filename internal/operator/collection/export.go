@@ -134,7 +134,7 @@ func (e Export) writeCase(ctx context.Context, index uint64, subdirectory string
 		request.Bundle, err = e.Cluster.GetBundle(ctx, decision)
 	}
 	switch {
-	case errors.Is(err, client.ErrRedacted) || errors.Is(err, client.ErrNotFound):
+	case errors.Is(err, client.ErrRedacted) || errors.Is(err, client.ErrUnverifiableRedaction) || errors.Is(err, client.ErrNotFound):
 		return "skipped: the evidence is redacted or deleted", nil
 	case err != nil:
 		return "", err

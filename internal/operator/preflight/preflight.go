@@ -58,6 +58,9 @@ func RunChecks(ctx context.Context, config node.Config, peerTimeout time.Duratio
 func describeIdentity(identity *node.Identity) Result {
 	const name = "configuration"
 	log := identity.Log
+	if names := identity.UncheckedPeerNames; len(names) > 0 {
+		return newResult(name, StatusWarning, "the key is not yet in the committee, and peers lists %q, which epoch %d lacks; check the spelling, because the node exits after it has joined unless each is a validator by then", names, log.GetEpoch())
+	}
 	if identity.Self < 0 || identity.Peers[identity.Self].HasDeparted {
 		return newResult(name, StatusWarning, "the key is not in the committee of epoch %d of log %s", log.GetEpoch(), log.ID)
 	}

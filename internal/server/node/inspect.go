@@ -23,6 +23,8 @@ type Identity struct {
 	// it is -1 and Peers is empty.
 	Self  int
 	Peers []transport.Peer
+	// UncheckedPeerNames holds the names in peers that a node cannot check before it has joined.
+	UncheckedPeerNames []string
 }
 
 // Inspect makes the checks that Run makes before it opens the store.
@@ -57,7 +59,7 @@ func Inspect(ctx context.Context, config Config) (*Identity, error) {
 	if _, err := n.openBucket(ctx); err != nil {
 		return nil, err
 	}
-	return &Identity{Log: log, Key: n.key, Self: n.self, Peers: n.peers}, nil
+	return &Identity{Log: log, Key: n.key, Self: n.self, Peers: n.peers, UncheckedPeerNames: n.listUnknownPeerNames()}, nil
 }
 
 // discoverLatestEpoch returns the epoch that the node would reach after its start. It ignores sources that fail, as Run does.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,7 +46,9 @@ func TestJoiningNodeWithUnknownPeerNameWaitsForItsEpoch(t *testing.T) {
 	config := require.Value(node.ReadConfig(deployment.GetNodeConfigPath(3)))
 	config.KeyFile = filepath.Join(deployment.Directory, "clients", "admin.key")
 	config.Seeds, config.Peers = []string{deployment.Log.Validators[0].GetApiAddress()}, map[string]string{"validator-04": "127.0.0.1:1"}
-	require.Value(node.Inspect(t.Context(), config))
+	if names := require.Value(node.Inspect(t.Context(), config)).UncheckedPeerNames; !slices.Equal(names, []string{"validator-04"}) {
+		t.Errorf("the unchecked names are %q, expected validator-04", names)
+	}
 	const waitTime = 15 * time.Second // Exceeds unknownMemberTimeout.
 	ctx, cancel := context.WithTimeout(t.Context(), waitTime)
 	defer cancel()
