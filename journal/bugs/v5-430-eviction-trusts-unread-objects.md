@@ -17,7 +17,7 @@ A validator that had noticed its own loss still evicted, because its peers' repo
 The store evicts only up to a limit, which `evictionCheck` sets after it has read each segment of the partitions that are due.
 
 - The trailer of the validator's own object confirms a segment. A failed read goes to the reconciler, which rebuilds the object from the hot windows.
-- Once the window is 7/8 full, one byte from the objects of `t+1+f` peers confirms it too. So a validator whose store is down still evicts.
+- Once the window is 7/8 full, one byte from the objects of `t+1+f` peers confirms it too. So a validator whose store is down still evicts. [V5-432](v5-432-peers-confirm-corrupt-objects.md) replaced that read.
 - A peer that lacks the requested object checks its store, because it may have evicted that segment already.
 - A confirmation ends after 10 s, or as soon as an object that it relies on counts as missing. It is repeated after 5 s.
 - A window that overflows while it awaits a confirmation counts as full.

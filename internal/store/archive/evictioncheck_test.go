@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // newEvictionCluster returns a cluster whose validators have exchanged their reports, have evicted nothing, and do not scrub.
@@ -24,6 +25,13 @@ func newEvictionCluster(t *testing.T) *virtualCluster {
 // deleteSecondObject deletes an object that no probe reads, and that has entries of the first partition.
 func (n *testNode) deleteSecondObject() {
 	require.NoError(n.t, n.bucket.Delete(slices.Sorted(maps.Keys(n.readBucket("-shard-")))[1]))
+}
+
+// zeroFillSecondObject keeps the length of the object that deleteSecondObject deletes.
+func (n *testNode) zeroFillSecondObject() {
+	objects := n.readBucket("-shard-")
+	key := slices.Sorted(maps.Keys(objects))[1]
+	require.NoError(n.t, n.bucket.Put(key, make([]byte, len(objects[key]))))
 }
 
 // runWithSnapshots saves a snapshot on each of nodes after each maintenance interval, and returns the number of them that have evicted entries.
@@ -78,12 +86,67 @@ func TestValidatorWithoutItsObjectDoesNotEvictOnOutdatedReports(t *testing.T) {
 	}
 }
 
+// V5-432. With one full window, the peers have no reason of their own to read the object.
+func TestPeersDoNotConfirmObjectsWithCorruptTrailers(t *testing.T) {
+	t.Parallel()
+	for name, fullCount := range map[string]int{"one full window": 1, "four full windows": 4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			v, refusesWrites := newEvictionCluster(t), true
+			fullNodes, originals := v.cluster.nodes[:fullCount], v.cluster.readShardObjects()
+			for index, n := range v.cluster.nodes {
+				n.zeroFillSecondObject()
+				v.services[index].env.Bucket = writeRefusingBucket{n.bucket, &refusesWrites}
+			}
+			for _, n := range fullNodes {
+				n.overflowWindow()
+			}
+			if evictedCount := v.runWithSnapshots(30*time.Second, fullNodes); evictedCount != 0 {
+				t.Fatalf("%d validators have evicted a segment whose objects are all corrupt, expected 0", evictedCount)
+			}
+			refusesWrites = false
+			if evictedCount := v.runWithSnapshots(time.Minute, fullNodes); evictedCount != fullCount {
+				t.Errorf("%d validators have evicted after the rebuild, expected %d", evictedCount, fullCount)
+			}
+			v.checkRebuilt(originals)
+		})
+	}
+}
+
+// V5-432: the trailer is correct, and only the scrub finds the corrupt row.
+func TestPeerDoesNotConfirmAnObjectThatItsScrubHasRejected(t *testing.T) {
+	t.Parallel()
+	v := newEvictionCluster(t)
+	service := v.services[1]
+	corrupt := service.env.GetCatalog()[0]
+	requestConfirmation := func(number uint64) (isConfirmed bool) {
+		service.server.ServeRead(0, &pb.SegmentReadRequest{Number: number, ConfirmsObject: true}, func(response *pb.SegmentReadResponse) {
+			isConfirmed = response.GetIsConfirmed()
+		})
+		v.advanceFor(time.Second)
+		return isConfirmed
+	}
+	v.damageObjects(1, true, corrupt)
+	service.repairer.Reconciler.Scrub.DueAt = 0
+	v.advanceFor(30 * time.Second)
+	sealedCount := service.env.GetCatalog().GetSealedCount()
+	for number := range sealedCount + 1 {
+		if isConfirmed, expected := requestConfirmation(number), number != corrupt.GetNumber() && number < sealedCount; isConfirmed != expected {
+			t.Errorf("is_confirmed of segment %d is %t, expected %t", number, isConfirmed, expected)
+		}
+	}
+}
+
 func TestEvictionCheckIsPromptWithAToleratedFault(t *testing.T) {
 	t.Parallel()
 	for name, injectFault := range map[string]func(*virtualCluster){
 		"no fault": func(*virtualCluster) {},
 		"lost object": func(v *virtualCluster) {
 			v.cluster.nodes[0].deleteSecondObject()
+			v.services[0].env.Bucket = writeRefusingBucket{v.services[0].env.Bucket, new(true)}
+		},
+		"corrupt object": func(v *virtualCluster) {
+			v.cluster.nodes[0].zeroFillSecondObject()
 			v.services[0].env.Bucket = writeRefusingBucket{v.services[0].env.Bucket, new(true)}
 		},
 		"unreadable object store": func(v *virtualCluster) { v.damageObjects(0, false, v.services[0].env.GetCatalog()...) },

@@ -26,7 +26,7 @@ const (
 	maxQueuedPageReads = 2
 	// minAnchorCharge accounts for the bytes of an anchor that are read but not sent.
 	minAnchorCharge = 64 << 10
-	// confirmationCharge accounts for the entry and the blocks that are read for confirms_old_rationale.
+	// confirmationCharge accounts for the entry and the blocks that are read for confirms_old_rationale, or the trailer for confirms_object.
 	confirmationCharge = 16 << 10
 	// A byte of a span costs 1/repairChargeDivisor, so that a rebuild can fill a link of 10 Gbit/s.
 	repairChargeDivisor = 5
@@ -41,7 +41,7 @@ type server struct {
 	quotas, repairQuotas []readQuota
 	serveFingerprint     func(request *pb.SegmentReadRequest, done func(fingerprint []byte, readBytes int))
 	hasLostRows          func(segmentNumber uint64) bool
-	recheckObject        func(segmentNumber uint64)
+	confirmObject        func(segmentNumber uint64, done func(isConfirmed bool))
 	indexer              *index.Indexer
 	// readHotUnit answers a request with from_hot_tier. It passes done the content, or nil.
 	readHotUnit   func(request *pb.SegmentReadRequest, done func([]byte))
@@ -98,13 +98,17 @@ func (s *server) ServeRead(peer int, request *pb.SegmentReadRequest, respond fun
 		quota.queuedCount--
 		respond(response)
 	}
+	finishConfirmation := func(isConfirmed bool) {
+		response.IsConfirmed = isConfirmed
+		finish()
+	}
 	switch {
+	case request.GetConfirmsObject():
+		quota.ChargeBytes(now, confirmationCharge)
+		s.confirmObject(request.GetNumber(), finishConfirmation)
 	case request.GetConfirmsOldRationale():
 		quota.ChargeBytes(now, confirmationCharge)
-		s.oldVotes.ConfirmVote(peer, request, func(isConfirmed bool) {
-			response.IsConfirmed = isConfirmed
-			finish()
-		})
+		s.oldVotes.ConfirmVote(peer, request, finishConfirmation)
 	case request.GetRequestsRationalePage():
 		quota.queuedPageCount++
 		s.oldRationales.ServePage(peer, request, response, func(readBytes int) {
@@ -146,18 +150,14 @@ func (s *server) ServeRead(peer int, request *pb.SegmentReadRequest, respond fun
 	case request.GetFromSupplement():
 		scheduler.RunJob(runloop.PoolArchive, func() { response.Data, _ = s.readSupplement(request) }, finish)
 	default: // The requester treats every cause of an empty response alike.
-		var err error
-		scheduler.RunJob(runloop.PoolArchive, func() { response.Data, response.ShardIndex, err = s.readRange(request) }, func() {
-			if err != nil && request.GetLength() == repair.PresenceReadLength {
-				s.recheckObject(request.GetNumber())
-			}
-			finish()
-		})
+		scheduler.RunJob(runloop.PoolArchive, func() { response.Data, response.ShardIndex, _ = s.readRange(request) }, finish)
 	}
 }
 
 func (s *server) mayServe(peer int, request *pb.SegmentReadRequest) bool {
 	switch {
+	case request.GetConfirmsObject():
+		return request.GetLength() == 0 && peer != s.env.Self && !s.env.IsReadOnly && !s.env.IsDeparted()
 	case request.GetConfirmsOldRationale():
 		return request.GetLength() == 0 && peer >= s.env.Log.Committee.GetSize() && !s.env.IsDeparted()
 	case request.GetRequestsRationalePage():

@@ -1251,6 +1251,8 @@ type SegmentReadRequest struct {
 	OldRationaleEntryIndex uint64 `protobuf:"varint,24,opt,name=old_rationale_entry_index,json=oldRationaleEntryIndex,proto3" json:"old_rationale_entry_index,omitempty"`
 	// With those two fields, a departed validator asks a member instead whether it may serve the text.
 	ConfirmsOldRationale bool `protobuf:"varint,25,opt,name=confirms_old_rationale,json=confirmsOldRationale,proto3" json:"confirms_old_rationale,omitempty"`
+	// Asks the receiver instead to verify the trailer of its object of the segment. The requester's eviction awaits that.
+	ConfirmsObject bool `protobuf:"varint,26,opt,name=confirms_object,json=confirmsObject,proto3" json:"confirms_object,omitempty"`
 	// Asks instead for an object of the receiver's search index.
 	IndexObject   *IndexObjectRequest `protobuf:"bytes,40,opt,name=index_object,json=indexObject,proto3" json:"index_object,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1406,6 +1408,13 @@ func (x *SegmentReadRequest) GetConfirmsOldRationale() bool {
 	return false
 }
 
+func (x *SegmentReadRequest) GetConfirmsObject() bool {
+	if x != nil {
+		return x.ConfirmsObject
+	}
+	return false
+}
+
 func (x *SegmentReadRequest) GetIndexObject() *IndexObjectRequest {
 	if x != nil {
 		return x.IndexObject
@@ -1431,6 +1440,7 @@ type SegmentReadResponse struct {
 	// Part of the answer to old_rationale_digest: the entries whose rationales the peer converted before it departed.
 	ConvertedEntries *IndexRange `protobuf:"bytes,18,opt,name=converted_entries,json=convertedEntries,proto3" json:"converted_entries,omitempty"`
 	// The answer to confirms_old_rationale if the entry is not redacted, and has such a vote in the requester's custody.
+	// The answer to confirms_object if the trailer is correct, and the object counts as held.
 	IsConfirmed   bool `protobuf:"varint,19,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2313,7 +2323,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\fread_request\x18\x01 \x01(\v2\x1d.declog.v1.SegmentReadRequestH\x00R\vreadRequest\x12E\n" +
 	"\rread_response\x18\x02 \x01(\v2\x1e.declog.v1.SegmentReadResponseH\x00R\freadResponse\x121\n" +
 	"\bholdings\x18\x03 \x01(\v2\x13.declog.v1.HoldingsH\x00R\bholdingsB\x06\n" +
-	"\x04body\"\x96\x06\n" +
+	"\x04body\"\xbf\x06\n" +
 	"\x12SegmentReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -2334,7 +2344,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x12fingerprint_ranges\x18\x16 \x03(\v2\x15.declog.v1.IndexRangeR\x11fingerprintRanges\x120\n" +
 	"\x14old_rationale_digest\x18\x17 \x01(\fR\x12oldRationaleDigest\x129\n" +
 	"\x19old_rationale_entry_index\x18\x18 \x01(\x04R\x16oldRationaleEntryIndex\x124\n" +
-	"\x16confirms_old_rationale\x18\x19 \x01(\bR\x14confirmsOldRationale\x12@\n" +
+	"\x16confirms_old_rationale\x18\x19 \x01(\bR\x14confirmsOldRationale\x12'\n" +
+	"\x0fconfirms_object\x18\x1a \x01(\bR\x0econfirmsObject\x12@\n" +
 	"\findex_object\x18( \x01(\v2\x1d.declog.v1.IndexObjectRequestR\vindexObjectJ\x04\b\t\x10\fJ\x04\b\r\x10\x12\"\x95\x03\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +

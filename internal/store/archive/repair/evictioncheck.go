@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// PresenceReadLength is the length of a read that only confirms that a peer's object exists.
-	PresenceReadLength = 1
 	// checkLifetime is the time after its latest confirmed segment at which an evictionPass is discarded.
 	checkLifetime = environment.MaxProbeInterval
 	// minCheckedSegmentLimit is the lower bound of getSegmentLimit.
@@ -29,14 +27,13 @@ const (
 // evictionCheck lets the store evict history only just after a read has confirmed each of its segments. The reports do not
 // suffice, because a validator reports an object as held until the probe or the scrub happens to read it.
 //
-// This validator's own object confirms a segment. Once the eviction is urgent, so do the objects of t+1+f peers.
+// This validator's own object confirms a segment. Once the eviction is urgent, so does the same check by t+1+f peers.
 type evictionCheck struct {
-	env          *environment.Environment
-	repairer     *Repairer
-	fetcher      *read.Fetcher
-	own, peers   segmentCheck
-	isLocating   bool
-	isRechecking bool
+	env        *environment.Environment
+	repairer   *Repairer
+	fetcher    *read.Fetcher
+	own, peers segmentCheck
+	isLocating bool
 	// running and completed may be nil. completed sets the store's eviction limit.
 	running, completed *evictionPass
 }
@@ -161,21 +158,20 @@ func (c *evictionCheck) checkOwnObject(number uint64, done func(isConfirmed bool
 	})
 }
 
-// checkPeerObjects reads the end of the header's row from each peer that reports the object as held.
+// checkPeerObjects asks each peer that reports the object as held to run ConfirmObject.
 func (c *evictionCheck) checkPeerObjects(number uint64, done func(isConfirmed bool)) {
-	c.repairer.Reconciler.inspector.findSegment(number, func(segment *pb.Segment, layout format.Layout, err error) {
+	c.repairer.Reconciler.inspector.findSegment(number, func(_ *pb.Segment, layout format.Layout, err error) {
 		if err != nil {
 			done(false)
 			return
 		}
-		request := c.fetcher.NewRequest(format.MakeUnitRun(segment, segment.GetHeader()), layout)
-		request.Offset, request.Length = request.GetOffset()+request.GetLength()-PresenceReadLength, PresenceReadLength
+		request := &pb.SegmentReadRequest{RequestId: c.fetcher.AllocateRequestID(), Number: number, ConfirmsObject: true}
 		shards, liarCount := genesis.ShardLayout{Count: layout.GetShardCount(), DataCount: layout.GetDataShardCount()}, c.env.Log.ByzantineCount
 		peers := c.repairer.Availability.listOtherHolders(number)
 		query := &hedge.Request[*pb.SegmentReadResponse]{Sources: peers, MissingCount: shards.DataCount + liarCount, SpareCount: len(peers), Done: done}
 		var holders []int
 		query.Verify = func(peer int, response *pb.SegmentReadResponse, report func(bool)) {
-			if len(response.GetData()) != PresenceReadLength {
+			if !response.GetIsConfirmed() {
 				report(false)
 				return
 			}
@@ -186,14 +182,12 @@ func (c *evictionCheck) checkPeerObjects(number uint64, done func(isConfirmed bo
 	})
 }
 
-// RecheckObject takes a segment whose object a peer's check did not find. This validator may have evicted it already,
-// and the peer's eviction would then wait for the scrub.
-func (c *evictionCheck) RecheckObject(number uint64) {
-	if c.isRechecking || c.env.IsReadOnly || c.env.IsDeparted() || !c.repairer.listReadableSegments().Contains(number) {
+// ConfirmObject answers a peer's request with confirms_object. It confirms only an object that counts as held before and
+// after the read, because the scrub can find corrupt rows in an object whose trailer is correct.
+func (c *evictionCheck) ConfirmObject(number uint64, done func(isConfirmed bool)) {
+	if !c.repairer.listReadableSegments().Contains(number) {
+		done(false)
 		return
 	}
-	c.isRechecking = true
-	c.checkOwnObject(number, func(bool) {
-		c.env.Scheduler.RunAfter(environment.RetryDelay, func() { c.isRechecking = false })
-	})
+	c.checkOwnObject(number, func(isIntact bool) { done(isIntact && c.repairer.listReadableSegments().Contains(number)) })
 }
