@@ -13,18 +13,21 @@ import (
 var (
 	escapePattern = regexp.MustCompile(`%[0-9a-f]{2}`)
 	wordPattern   = regexp.MustCompile(`[a-z0-9_\x{80}-\x{10ffff}-]+`)
+	// bucketPathPattern captures the bucket of BUCKET[/PATH].
+	bucketPathPattern = regexp.MustCompile(`^([a-z0-9][a-z0-9._-]*)(/|$)`)
 )
 
 // mayContain reports whether inner can name the resource outer or a part of it, in the same notation or in another.
 // It is false only if the kinds of store differ, if comparable paths diverge, or if one name lacks the words that identify the other.
 func mayContain(outer, inner string) bool {
-	a, b := parseAddress(foldName(outer)), parseAddress(foldName(inner))
+	outer, inner = foldName(outer), foldName(inner)
+	a, b := parseAddress(outer), parseAddress(inner)
 	switch {
 	case len(a.literal) > 0 && hasPrefixSegments(b.literal, a.literal):
 		return true
 	case a.kinds&b.kinds == 0, a.scheme != "" && a.scheme == b.scheme && a.port != 0 && b.port != 0 && a.port != b.port:
 		return false
-	case a.isPathPrefixOf(b):
+	case a.isPathPrefixOf(b), a.mayContainWithOtherHostRole(b), a.notation == relativeNotation && len(a.path) == 1 && strings.HasPrefix(inner, outer+"."):
 		return true
 	case a.notation != "" && a.notation == b.notation:
 		return false
@@ -36,10 +39,60 @@ func mayContain(outer, inner string) bool {
 		return b.hasWordsOf(a.path...)
 	case isOuterParsed:
 		return b.hasWordsOf(a.getHostLabel())
+	case isInnerParsed && a.notation == "" && b.form == endpointForm && len(b.path) > 1 && hasPrefixSegments(b.path, a.literal[max(len(a.literal)-1, 0):]):
+		return true // a can be REMOTE:BUCKET, and b a URL at the endpoint of REMOTE.
 	case isInnerParsed:
 		return slices.ContainsFunc(b.listRootNames(), func(name string) bool { return a.hasWordsOf(name) })
 	}
-	return slices.ContainsFunc(listWords(a.literal...), func(word string) bool { return b.words[word] })
+	return !divergesAfterSharedPrefix(outer, inner) && slices.ContainsFunc(listWords(a.literal...), func(word string) bool { return b.words[word] })
+}
+
+// divergesAfterSharedPrefix reports whether both names are one prefix followed by BUCKET[/PATH], with different buckets.
+// Either bucket can instead be a host, so the rest of each name must not continue the other.
+func divergesAfterSharedPrefix(outer, inner string) bool {
+	prefixLength := 0
+	for index := 0; index < min(len(outer), len(inner)) && outer[index] == inner[index]; index++ {
+		if outer[index] == '/' || outer[index] == ':' {
+			prefixLength = index + 1
+		}
+	}
+	outerMatch, innerMatch := bucketPathPattern.FindStringSubmatch(outer[prefixLength:]), bucketPathPattern.FindStringSubmatch(inner[prefixLength:])
+	if prefixLength == 0 || outerMatch == nil || innerMatch == nil || cloudHostPattern.MatchString(outerMatch[1]) || cloudHostPattern.MatchString(innerMatch[1]) {
+		return false
+	}
+	outerLabels, innerLabels := listWords(outerMatch[1]), listWords(innerMatch[1])
+	if hasPrefixSegments(outerLabels, innerLabels) || hasPrefixSegments(innerLabels, outerLabels) {
+		return false
+	}
+	a, b := splitSegments(outer[prefixLength:]), splitSegments(inner[prefixLength:])
+	return b[len(b)-1] == a[0] || !hasSubsequence(b, a) && (len(a) == 1 || !hasPrefixSegments(b, a[1:]))
+}
+
+// mayContainWithOtherHostRole reports whether a contains inner if the host of one of them is or begins with a bucket, or is the local machine.
+func (a storeAddress) mayContainWithOtherHostRole(inner storeAddress) bool {
+	hasPathPrefix := func(segments []string) bool { return len(a.path) > 0 && hasPrefixSegments(segments, a.path) }
+	if bucket, isSubdomain := strings.CutSuffix(inner.host, "."+a.host); isSubdomain && hasPathPrefix(append([]string{bucket}, inner.path...)) {
+		return true
+	}
+	if bucket, isSubdomain := strings.CutSuffix(a.host, "."+inner.host); isSubdomain && hasPrefixSegments(inner.path, append([]string{bucket}, a.path...)) {
+		return true
+	}
+	if a.mayHaveBucketAsHost(inner) && inner.form != parsedForm && hasSubsequence(listWords(inner.listSegments()...), listWords(a.listSegments()...)) {
+		return true
+	}
+	return a.mayHaveBucketAsHost(inner) && hasPrefixSegments(inner.path, a.listSegments()) ||
+		inner.mayHaveBucketAsHost(a) && (hasPathPrefix(inner.listSegments()) || a.form == endpointForm && hasSubsequence(listWords(a.path...), listWords(inner.host))) ||
+		(a.mayBeOnHostOf(inner) || inner.mayBeOnHostOf(a)) && len(inner.path) > len(a.path) && hasPathPrefix(inner.path) // An equal path is that of a mirror.
+}
+
+// mayHaveBucketAsHost reports whether a is a URL with an unlisted scheme, which can stand for the object store of other.
+func (a storeAddress) mayHaveBucketAsHost(other storeAddress) bool {
+	return a.kinds == allStores && a.notation == "" && a.host != "" && a.scheme != "" && a.scheme != other.scheme && other.kinds&objectStores != 0
+}
+
+// mayBeOnHostOf reports whether a is a local path, and other a path on a named machine.
+func (a storeAddress) mayBeOnHostOf(other storeAddress) bool {
+	return a.isListedStore && a.kinds&localStore != 0 && (other.notation == remotePathNotation || other.kinds == remoteStores)
 }
 
 // isPathPrefixOf reports whether the host and the path of a can be a prefix of those of inner.
@@ -116,4 +169,14 @@ func splitSegments(text string) (segments []string) {
 
 func hasPrefixSegments(segments, prefix []string) bool {
 	return len(prefix) <= len(segments) && slices.Equal(segments[:len(prefix)], prefix)
+}
+
+// hasSubsequence reports whether segments has all elements of subsequence in their order.
+func hasSubsequence(segments, subsequence []string) bool {
+	for _, segment := range segments {
+		if len(subsequence) > 0 && segment == subsequence[0] {
+			subsequence = subsequence[1:]
+		}
+	}
+	return len(subsequence) == 0
 }

@@ -64,8 +64,8 @@ var (
 	azureAccountPattern = regexp.MustCompile(`/providers/microsoft\.storage/storageaccounts/([a-z0-9]+)(?:/[a-z]+services/default(?:/(?:containers|shares)/([^?]*))?)?/?(?:\?.*)?$`)
 	// hierarchyPattern matches the notations in which a cloud gives each resource one name.
 	hierarchyPattern = regexp.MustCompile(`^(arn:|/?subscriptions/|/?projects/)`)
-	// relativePattern captures the first segment.
-	relativePattern  = regexp.MustCompile(`^([^/:@;=?#]*)(/[^:;?#]*)?$`)
+	// relativePattern captures the first segment. A later one can have the colons of a timestamp.
+	relativePattern  = regexp.MustCompile(`^([^/:@;=?#]*)(/(?:[^:;?#]|[0-9]:[0-9])*)?$`)
 	authorityPattern = regexp.MustCompile(`(?s)^(?:(.*)@)?(.*?)\.*(?::([0-9]*))?$`)
 	plainHostPattern = regexp.MustCompile(`^[a-z0-9._-]*$`)
 	// bucketHostPattern captures the bucket, which is empty if the path has it, and the host of S3, which is empty for Cloud Storage.
@@ -166,7 +166,9 @@ func parseURL(scheme, rest string) storeAddress {
 		address.path = splitSegments(path)
 		address.setAuthority(authority)
 	case isListed:
-		address.path = splitSegments(rest)
+		if address.path = splitSegments(rest); !strings.HasPrefix(rest, "/") { // rest can begin with a host or another URL.
+			address.form = unknownForm
+		}
 	default:
 		address.notation, address.host, address.path = remotePathNotation, strings.TrimRight(scheme, "."), splitSegments(rest)
 	}
@@ -181,7 +183,7 @@ func (a *storeAddress) setAuthority(authority string) {
 	bucketHost := bucketHostPattern.FindStringSubmatch(host)
 	isGoogleAPI := bucketHost != nil && bucketHost[1] == "" && bucketHost[2] == "" && len(a.path) > 0 && googleAPIPattern.MatchString(a.path[0])
 	switch account, _, _ := strings.Cut(host, "."); {
-	case bucketHost != nil && !isGoogleAPI && !strings.Contains(bucketHost[2], "control"):
+	case bucketHost != nil && !isGoogleAPI && !strings.Contains(bucketHost[2], "control") && !strings.Contains(bucketHost[2], ".vpce"):
 		if bucket = bucketHost[1]; bucketHost[2] != "" {
 			a.setProvider(s3Store)
 		} else {

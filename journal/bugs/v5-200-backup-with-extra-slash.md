@@ -36,3 +36,21 @@ A comparison of both versions on the names of the tests showed that only pairs i
 **Cost.** Some valid pairs in mixed or unknown notations are refused, such as `s3://orders` with `https://backup.example.com/daily/orders`, or `db:orders` with `backup:orders`.
 
 **Rejected.** Refusing every unknown notation would refuse all deletions of a resource such as `db:orders`, even with a backup at `s3://vault/17`.
+
+## Hosts that are buckets, and what stays open
+
+A model that tested the second version committed twelve more backups inside their resources, such as restic's `s3:s3.amazonaws.com/orders/restic` in `s3://orders`, and `nas:/srv/orders/copy` in `/srv/orders`.
+
+**Cause.** The parser trusted `SCHEME:REST` without a slash, and took the host of an unlisted scheme for a machine, although it can be a bucket.
+
+**Fix.** `SCHEME:REST` and S3's VPC endpoints are unparsed. The host of an unlisted scheme and a subdomain can be a bucket. A local path can be on any named machine, unless the paths are equal, as those of a mirror are. A name of one segment contains its continuations after a dot.
+
+**Test.** `TestBackupInsideTheResourceIsFoundInAllPairsOfReportedNotations` fails without it.
+
+**Cost.** More ambiguous pairs are refused: `/srv/orders` with `vault:/srv/orders/2024`, `orders.csv` with `orders.csv.bak`, and `db:orders` with `https://vault.example.com/orders/2024`.
+
+**Rejected.** One rule for all notations, which refuses a location that has the resource's segments in order before its end, would refuse the ordinary `s3://orders` with `b2://vault/orders/2024`. It applies only to unparsed names and endpoints.
+
+**Still open.** `dataset/shop.orders.backup_2024` counts as outside of `dataset/shop.orders`. The S3 attestor emits the same shape for two buckets, so the text cannot decide it.
+After a shared prefix, a host can also pass for a bucket: `s3:minio.example.com/orders` counts as outside of `s3:orders`. Each tester so far has found further notations.
+A complete fix needs attestors that state a store and a path as separate members. `TestDottedPartOfAPrefixedResourceIsInside` is expected to fail.
