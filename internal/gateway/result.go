@@ -38,17 +38,18 @@ func (e *exchange) recordUnforwarded(grant, previous *verify.Decision) {
 }
 
 // recordOutcome records in the background, so that the response does not wait for another entry.
+// A result can wait for the validators' clocks, so it does not count against the caller's limit. Each needs a grant, so an outage adds none.
 func (e *exchange) recordOutcome(grant *verify.Decision, result outcome) {
 	switch {
 	case result.kind == pb.ClaimKind_CLAIM_KIND_UNSPECIFIED:
 		e.reportUnrecorded(grant, fmt.Errorf("%s proves neither a success nor a failure", result.note))
 	case result.kind != pb.ClaimKind_CLAIM_KIND_UNSENT && e.call.effectTimeout > 0:
-		e.background.Go(func() { // This wait does not count against the caller's limit.
+		e.background.Go(func() {
 			time.Sleep(time.Until(e.arrivedAt.Add(e.call.effectTimeout)))
 			e.submitResult(grant, result)
 		})
 	default:
-		e.tasks.Go(func() { e.submitResult(grant, result) })
+		e.background.Go(func() { e.submitResult(grant, result) })
 	}
 }
 

@@ -10,4 +10,4 @@
 
 **Tests.** `TestShutdownWaitsForARequestWithoutAConnection`, `TestResultIsRecordedAfterAnOutage`.
 
-**Cost.** During an outage, unrecorded results count against their caller's `concurrent_calls`.
+**Cost.** During an outage, unrecorded results counted against their caller's `concurrent_calls`, until [V5-445](v5-445-clock-wait-throttles-calls.md).
