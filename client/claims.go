@@ -83,6 +83,7 @@ func (c *Client) checkBeforeClaim(ctx context.Context, options verify.GateOption
 // RecordResult logs whether the client applied the changes that it claimed with claimID, and returns that entry.
 // entryIndexes are those of all decisions of the claim. Repeating it is safe: each failure gets an entry, and a success only one.
 // A failure after the claim was recorded as applied gives verify.ErrNotClaimed.
+// The timeout of ctx must exceed GetMaxClockWait.
 func (c *Client) RecordResult(ctx context.Context, claimID string, isApplied bool, note string, entryIndexes ...uint64) (*verify.Decision, error) {
 	kind := pb.ClaimKind_CLAIM_KIND_FAILED
 	if isApplied {
@@ -220,7 +221,9 @@ func (c *Client) submitClaim(ctx context.Context, claim *pb.Claim) (*verify.Deci
 		return nil, err
 	}
 	if datesWrite(claim) {
-		c.pool.waitForValidatorClocks(ctx)
+		if c.pool.waitForValidatorClocks(ctx); ctx.Err() != nil {
+			return nil, fmt.Errorf("the result was not sent, because it waits up to %v for the local clock to pass those of f+1 validators: %w", c.pool.getMaxClockWait(), ctx.Err())
+		}
 	}
 	send := func(ctx context.Context, target *endpoint, _ []*sentRequest) (*verify.Decision, error) {
 		signed := signing.SignClaim(c.log.ID, c.key, claim, time.Now().UnixMilli()+c.GetLatestEpoch().Parameters.GetMaxProposalLifetimeMs()/2)

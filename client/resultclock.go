@@ -21,6 +21,9 @@ func (p *pool) getMaxClockWait() time.Duration {
 	return time.Duration(p.verifier.GetLatestEpoch().Parameters.GetResponsiveWindowMs()) * time.Millisecond
 }
 
+// GetMaxClockWait returns the longest time for which a result waits for the validators' clocks before it is sent.
+func (c *Client) GetMaxClockWait() time.Duration { return c.pool.getMaxClockWait() }
+
 // datesWrite reports whether the ledger takes the date of claim for the end of a write.
 func datesWrite(claim *pb.Claim) bool {
 	return len(claim.GetEntryIndexes()) > 0 && (genesis.IsFinalResult(claim) || claim.GetKind() == pb.ClaimKind_CLAIM_KIND_FAILED)

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,5 +57,19 @@ func TestResultWithTooFewClocksWaitsForLedgerTime(t *testing.T) {
 	require.SkipIfShort(t)
 	if delay := measureResultDelay(t, 1, 0, 0, 0); delay < maxClockWait {
 		t.Errorf("the result was signed after %v, expected at least %v", delay, maxClockWait)
+	}
+}
+
+func TestDeadlineDuringTheClockWaitNamesTheClockAndSendsNoResult(t *testing.T) {
+	refuseClaim := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+		if _, isClaim := request.(*pb.SubmitClaimRequest); isClaim {
+			t.Error("the result was sent before the wait had ended")
+		}
+		return honest()
+	}
+	c := startValidators(t, &mockValidator{log: newMockLog("a"), behavior: refuseClaim, clockOffset: time.Hour})
+	_, err := c.submitClaim(newContext(t, 200*time.Millisecond), require.Value(c.buildClaim(pb.ClaimKind_CLAIM_KIND_APPLIED, "run", "", []uint64{0})))
+	if !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "local clock") {
+		t.Errorf("the error is %v, expected an exceeded deadline that names the local clock", err)
 	}
 }

@@ -36,9 +36,9 @@ const [claim] = outcomes.flatMap((outcome) => outcome.status === 'fulfilled' ? [
 
 const failureIndex = await client.recordResult(claim, {isApplied: false, note: 'first try'});
 // A holder whose clock is behind signs its result only after that clock has passed the validators'.
-const [clockLagMs, writtenAtMs] = [1500, readClock()];
+const [clockLagMs, writtenAtMs] = [2500, readClock()];
 Date.now = () => readClock() - clockLagMs;
-const appliedIndex = await client.recordResult(claim, {isApplied: true});
+const appliedIndex = await client.recordResult(claim, {isApplied: true}, clockLagMs); // The timeout excludes that wait.
 assert.ok(Date.now() >= writtenAtMs, `the result is dated ${writtenAtMs - Date.now()} ms before its write`);
 Date.now = readClock;
 assert.deepEqual([claim.index, failureIndex, appliedIndex].map((index) => runDeclog(`get ${index}`).outcome), ['claimed', 'failed', 'applied']);

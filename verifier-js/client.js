@@ -164,6 +164,7 @@ export class Client {
 
   /**
    * Logs whether the changes of a claim were applied, and returns the index of that entry. Once they are recorded as applied, it throws "not_claimed".
+   * timeoutMs excludes the wait for the validators' clocks, which takes at most responsive_window_ms.
    * @param {{claimId: string, indexes: number[]}} claim
    * @param {{isApplied: boolean, note?: string}} result
    */
@@ -204,7 +205,9 @@ export class Client {
     if (refusal) throw refusal;
     if (claim.kind !== 'CLAIM_KIND_ACQUIRE') {
       const cluster = {addresses: this.#endpoints.listAddresses(), credentials: this.#credentials, logId: this.#logId, membership: this.#membership, epoch: this.knownEpochs.length + 1};
-      await waitForValidatorClocks(cluster, Math.min(Number(this.#getParameters().responsive_window_ms), Math.max(deadlineMs - Date.now(), 0)));
+      const remainingMs = deadlineMs - Date.now();
+      await waitForValidatorClocks(cluster, Number(this.#getParameters().responsive_window_ms));
+      deadlineMs = Date.now() + remainingMs;
     }
     let sentAt = {monotonicMs: NaN, wallMs: NaN};
     const buildMessage = () => {

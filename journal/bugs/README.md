@@ -267,7 +267,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-197](v5-197-unanswered-mcp-handshake.md) | Closed | One unanswered `initialize` blocked all writes to an MCP server |
 | [V5-198](v5-198-rationales-after-quorum-loss.md) | Closed | Rationales stay undispersed after a brief loss of the quorum |
 | [V5-199](v5-199-repaired-hole-needs-restart.md) | Closed | Intact blocks above a repaired hole are ignored until another restart |
-| [V5-200](v5-200-backup-with-extra-slash.md) | Closed | A backup inside the deleted resource commits with a fourth slash |
+| [V5-200](v5-200-backup-with-extra-slash.md) | Open | A backup inside the deleted resource commits with a fourth slash |
 | [V5-201](v5-201-late-pull-responses.md) | Closed | Late responses to pulls kept a slow link full |
 | [V5-202](v5-202-forced-replacement-hides-departure.md) | Closed | After a forced second replacement, `member handover` omitted an unfinished departure |
 | [V5-203](v5-203-upgrade-blocks-changes.md) | Open | After the upgrade, a change is refused if the last epoch of release 0.4 removed a validator |
@@ -358,6 +358,10 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-462](v5-462-redaction-test-without-a-control.md) | Closed | a test of a redaction passed with any key |
 | [V5-441](v5-441-single-use-denial-spares-other-changes.md) | Closed | under a policy without `single_use`, a denial withdrew only its own change |
 | [V5-442](v5-442-leader-biases-sample.md) | Open | a lying leader can choose among the samples of a draw |
+| [V5-443](v5-443-s3-prefix-refuses-deletions.md) | Closed | some values of `resource_prefix` made the policy refuse every deletion |
+| [V5-444](v5-444-valid-backup-is-refused.md) | Open | a valid backup in an unknown notation is refused |
+| [V5-445](v5-445-clock-wait-throttles-calls.md) | Closed | a gateway with a slow clock throttled valid calls |
+| [V5-446](v5-446-clock-wait-consumes-timeout.md) | Closed | the wait for the validators' clocks consumed a result's timeout |
 | [V5-420](v5-420-template-fails-on-secret.md) | Closed | a fallback of `try` showed that a template had failed on a secret |
 | [V5-421](v5-421-data-source-without-values.md) | Closed | a copy from a postponed, disabled or removed data source was logged |
 | [V5-422](v5-422-selected-value-in-other-attributes.md) | Closed | a selected value was logged through `tags_all`, an ARN or a provider's region |

@@ -306,7 +306,7 @@ func (a *Applier) reportResults(workspace *terraform.Workspace, results []Result
 
 // sendResult also runs after an interrupt.
 func (a *Applier) sendResult(ctx context.Context, claim openClaim) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), a.Timeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), a.Timeout+a.Cluster.GetMaxClockWait())
 	defer cancel()
 	var note string
 	if !claim.IsApplied {
