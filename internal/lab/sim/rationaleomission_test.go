@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
@@ -120,6 +121,32 @@ func TestStalledDispersalOfANeededValidatorEscalatesNoProposalInABacklog(t *test
 		if omittedCount := c.countOmittedRationales([]*node{needed}); omittedCount != 1 {
 			s.failf("omittedCount of %v is %d, expected 1", needed, omittedCount)
 		}
+	})
+}
+
+// No single vote of the two is needed, so both wait for their bundles while the others' votes end the backlog.
+func TestStalledDispersalOfTwoNeededValidatorsEscalatesNoProposalInABacklog(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		c := s.startBacklogCluster(committee{validatorCount: 24, byzantineCount: 2}, "")
+		s.nodes[23].kill() // Its lineage keeps the validators 7 and 15.
+		s.runFor(30 * time.Second)
+		for _, n := range s.nodes[:23] {
+			n.filterMessages(func(sender int, message *pb.PeerMessage) *pb.PeerMessage {
+				if (sender == 7 || sender == 15) && message.GetRationale().GetOffer() != nil {
+					return nil
+				}
+				return message
+			})
+		}
+		c.judgeDelay = backlogDeadline + time.Second
+		var violation error
+		submitted := s.submit(requestOptions{ingress: s.nodes[0]})
+		submitted.mayEscalate = true // The expected failure reports it.
+		if outcome := submitted.waitForOutcome(time.Minute); outcome != pb.Outcome_OUTCOME_COMMITTED {
+			violation = fmt.Errorf("the outcome is %v, expected a commit", outcome)
+		}
+		s.checker.checkReplicas() // ExpectFailure ends the test before the final check.
+		knownbug.ExpectFailure(t, "V5-463", violation, "ESCALATED")
 	})
 }
 
