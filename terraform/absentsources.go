@@ -1,6 +1,7 @@
 package terraform
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -10,7 +11,28 @@ import (
 // A state keeps the dependencies with which each object was last written. One that the plan lacks can have been an unmarked copy.
 
 // harmlessSource matches a result of trimModules for a data source that returns no identifier of an object, or for an ephemeral resource, whose values enter no state.
-var harmlessSource = compileLazily(`^(ephemeral\.[^.]+|data\.aws_(availability_zones|caller_identity|iam_policy_document|partition|region))\.[^.]+$`)
+var harmlessSource = compileLazily(`^(ephemeral\.[^.]+|data\.aws_iam_policy_document)\.[^.]+$`)
+
+// isPublicLocationSource reports whether address is a data source that returns only a location, and no secret can have determined that.
+// A region can be an argument of the data source, which the plan shows only while it has the block.
+func (p *planMapper) isPublicLocationSource(address string) bool {
+	mode, rest, _ := strings.Cut(trimModules(address), ".")
+	if mode != "data" || slices.Max(append(slices.Collect(maps.Values(p.getLocationOrigins())), "")) != "" {
+		return false
+	}
+	switch sourceType, _, _ := strings.Cut(rest, "."); sourceType {
+	case "aws_caller_identity", "aws_partition":
+		return true
+	case "aws_availability_zones", "aws_region":
+		if _, isConfigured := p.configuredResources[address]; !isConfigured || !p.hasDeclarations() {
+			return isConfigured && p.findSensitiveInput() == ""
+		}
+		graph := p.declarations.references
+		_, hasSensitiveArgument := graph.findReference(graph[address], p.isSensitiveReference)
+		return !hasSensitiveArgument
+	}
+	return false
+}
 
 // markingTypes are those of readOnlyType whose schema has a sensitive attribute.
 var markingTypes = newNameSet(`aws_secretsmanager_secret_version aws_ssm_parameter`)
@@ -81,7 +103,7 @@ func (m *resourceMapper) findAbsentSource() string {
 	dependencies := slices.Concat(m.plan.stateDependencies[m.resource.Address], m.plan.stateDependencies[m.resource.PreviousAddress])
 	for _, address := range dependencies {
 		switch {
-		case harmlessSource().MatchString(trimModules(address)), m.plan.isPublicOrigin(address):
+		case harmlessSource().MatchString(trimModules(address)), m.plan.isPublicOrigin(address), m.plan.isPublicLocationSource(address):
 		case strings.Contains("."+address, ".data."+remoteStateType+"."):
 			if !m.plan.isPublicOrigin(address + ".outputs") {
 				return address + ".outputs"

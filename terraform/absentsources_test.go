@@ -73,3 +73,26 @@ func TestRemovedResourceInAModuleNamedEphemeralCanHaveBeenACopy(t *testing.T) {
 		}
 	}
 }
+
+// V5-452: the topic had name = data.TYPE.a.id.
+func TestOldNameFromAnAbsentLocationSourceIsLoggedOnlyIfTheLocationIsPublic(t *testing.T) {
+	const disabledRegion = "data \"aws_region\" \"a\" {\ncount = 0\nregion = "
+	for _, test := range []struct {
+		sourceType, source string
+		isLogged           bool
+	}{
+		{"aws_region", "", false}, {"aws_availability_zones", "", false}, {"aws_region", disabledRegion + "var.a\n}", false}, {"aws_region", disabledRegion + "var.public\n}", true},
+		{"aws_caller_identity", `provider "aws" { profile = var.a }`, false}, {"aws_caller_identity", "", true},
+	} {
+		text := addSensitiveVariable(formatResources(formatResource("aws_sns_topic.a", "delete", `"name":"contract"`, "")), "tenant-bravo")
+		blocks := ""
+		if strings.HasPrefix(test.source, "data") {
+			blocks = `{"address":"data.aws_region.a","mode":"data","type":"aws_region"}`
+		}
+		text = strings.Replace(text, `"root_module":{`, `"provider_config":{"aws":{"name":"aws"}},"root_module":{"resources":[`+blocks+`],`, 1)
+		text = addMembers(text, `"prior_state":{"values":{"root_module":{"resources":[{"address":"aws_sns_topic.a","depends_on":["data.`+test.sourceType+`.a"]}]}}}`)
+		if logged := formatLoggedText(readSavedPlan(t, text, test.source)); strings.Contains(logged, "contract") != test.isLogged {
+			t.Errorf("with %+v, the plan logs %s", test, logged)
+		}
+	}
+}

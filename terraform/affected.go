@@ -63,13 +63,14 @@ var nameSources = []nameSource{
 	{"aws_volume_attachment", "volume_id", volumePrefix},
 }
 
-// newStoreNameSources give the ARN of a new data store, which the plan has as unknown. An attestation that the store is absent depends on that name.
+// newStoreNameSources give the ARN of a new data store or topic, which the plan has as unknown. An attestation that the store is absent depends on that name.
 var newStoreNameSources = []nameSource{
 	{"aws_cloudwatch_log_group", "name", "arn:{partition}:logs:{region}:{account}:log-group:"},
 	{"aws_dynamodb_table", "name", "arn:{partition}:dynamodb:{region}:{account}:table/"},
 	{"aws_ecr_repository", "name", "arn:{partition}:ecr:{region}:{account}:repository/"},
 	{"aws_kinesis_stream", "name", "arn:{partition}:kinesis:{region}:{account}:stream/"},
 	{"aws_secretsmanager_secret", "name", "arn:{partition}:secretsmanager:{region}:{account}:secret:"},
+	{"aws_sns_topic", "name", "arn:{partition}:sns:{region}:{account}:"},
 	{"aws_sqs_queue", "name", "arn:{partition}:sqs:{region}:{account}:"},
 }
 

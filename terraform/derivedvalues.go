@@ -12,7 +12,6 @@ import (
 	"github.com/hashicorp/hcl/v2/hclsyntax"
 	"github.com/tidwall/gjson"
 	"github.com/zclconf/go-cty/cty"
-	"golang.org/x/text/unicode/norm"
 )
 
 // Terraform tracks a marked value through every function, but not a copy that a provider returned without the mark.
@@ -31,8 +30,16 @@ type sourceReference struct {
 	argument string
 	// innerArgument is the argument whose expression has the reference, also in a nested block.
 	innerArgument string
-	// member is the name of the member that has the reference, if the argument is an object with that constant name.
-	member string
+	// memberPath is the result of findMemberPath for the reference within its argument.
+	memberPath []string
+	// path has the names that follow target, up to the first numeric index. It can contain anyElement.
+	path []string
+	// isWholeArgument is set if the argument consists only of target and path.
+	isWholeArgument bool
+	// hasConstantIndex is set if a number follows target.
+	hasConstantIndex bool
+	// isMerged and selectsNull are set within the respective result of listMergeOperands.
+	isMerged, selectsNull bool
 	// target is the address of a resource, data source, local value, variable or module call. Only a reference has one.
 	target string
 	// attribute is empty if the reference can read any attribute of target.
@@ -65,7 +72,11 @@ func (g referenceGraph) addBlock(module string, block *hcl.Block) {
 		g[address+keysSuffix] = nil
 	}
 	g.addSensitiveDeclaration(module, block, arguments)
-	for _, reference := range addIteratedSelectors(listSourceReferences(module, "", block.Body)) {
+	references := listSourceReferences(module, "", block.Body)
+	if block.Type == "provider" {
+		references = splitRoleBlocks(module, arguments, references)
+	}
+	for _, reference := range addIteratedSelectors(references) {
 		if reference.argument == "depends_on" && block.Type != "locals" { // It passes no value.
 			continue
 		}
@@ -80,7 +91,7 @@ func (g referenceGraph) addBlock(module string, block *hcl.Block) {
 		case "module":
 			node = address + ".var." + reference.argument
 			if reference.target == joinAddress(module, "each.key") || reference.target == joinAddress(module, "each.value") {
-				reference.target, reference.attribute = address+".var.for_each", ""
+				reference.target, reference.attribute, reference.path = address+".var.for_each", "", nil
 			}
 		}
 		g[node] = append(g[node], reference)
@@ -94,38 +105,7 @@ func listSourceReferences(module, enclosing string, body hcl.Body) (references [
 		if enclosing != "" {
 			name = enclosing
 		}
-		var markedRanges []hcl.Range
-		_, isNativeSyntax := argument.Expr.(hclsyntax.Expression)
-		selectors := listSelectors(argument.Expr)
-		findKind := func(location hcl.Range) selectorKind {
-			return findSelectorKind(selectors, func(s selector) bool { return !isNativeSyntax || s.Range().ContainsOffset(location.Start.Byte) })
-		}
-		for _, call := range listMarkingCalls(argument.Expr) {
-			references = append(references, sourceReference{
-				argument: name, innerArgument: argument.Name, isMarked: true, selector: findKind(call.location), declaration: call.origin,
-			})
-			if call.argument != nil && isNativeSyntax {
-				markedRanges = append(markedRanges, call.argument.Range())
-			}
-		}
-		elementAttributes, splatAttributes := listElementAttributes(argument.Expr)
-		for _, traversal := range argument.Expr.Variables() {
-			reference, nameCount := sourceReference{argument: name, innerArgument: argument.Name, target: traversal.RootName() + "." + getReferenceName(traversal, 1)}, 2
-			if traversal.RootName() == "data" {
-				reference.target, nameCount = reference.target+"."+getReferenceName(traversal, 2), 3
-			}
-			reference.elementAttribute = getReferenceName(traversal, nameCount+1)
-			if len(traversal) <= nameCount {
-				reference.elementAttribute, reference.splatAttribute = elementAttributes[traversal.SourceRange()], splatAttributes[traversal.SourceRange()]
-			} else if index, isIndex := traversal[nameCount].(hcl.TraverseIndex); isIndex && index.Key.Type() == cty.Number {
-				nameCount++
-			}
-			reference.target, reference.attribute = joinAddress(module, reference.target), getReferenceName(traversal, nameCount)
-			reference.member = findEnclosingMember(argument.Expr, traversal.SourceRange())
-			reference.isMarked = slices.ContainsFunc(markedRanges, traversal.SourceRange().Overlaps)
-			reference.selector = findKind(traversal.SourceRange())
-			references = append(references, reference)
-		}
+		references = append(references, listArgumentReferences(module, name, argument)...)
 	}
 	if native, isNativeSyntax := body.(*hclsyntax.Body); isNativeSyntax {
 		for _, block := range native.Blocks {
@@ -142,16 +122,49 @@ func listSourceReferences(module, enclosing string, body hcl.Body) (references [
 	return references
 }
 
-// findEnclosingMember returns "" unless expression is an object, and inner is in the value of a member whose name is an identifier.
-func findEnclosingMember(expression hcl.Expression, inner hcl.Range) string {
-	if object, isObject := expression.(*hclsyntax.ObjectConsExpr); isObject {
-		for _, item := range object.Items {
-			if item.ValueExpr.Range().Overlaps(inner) {
-				return hcl.ExprAsKeyword(item.KeyExpr)
-			}
+// listArgumentReferences takes the name of the top-level argument or block that has argument.
+func listArgumentReferences(module, name string, argument *hcl.Attribute) (references []sourceReference) {
+	var markedRanges []hcl.Range
+	_, isNativeSyntax := argument.Expr.(hclsyntax.Expression)
+	selectors := listSelectors(argument.Expr)
+	findKind := func(location hcl.Range) selectorKind {
+		return findSelectorKind(selectors, func(s selector) bool { return !isNativeSyntax || s.Range().ContainsOffset(location.Start.Byte) })
+	}
+	mergeArguments, nullConditions := listMergeOperands(argument.Expr)
+	isWithin := func(ranges []hcl.Range, location hcl.Range) bool {
+		return slices.ContainsFunc(ranges, func(outer hcl.Range) bool { return !isNativeSyntax || outer.Overlaps(location) })
+	}
+	for _, call := range listMarkingCalls(argument.Expr) {
+		references = append(references, sourceReference{
+			argument: name, innerArgument: argument.Name, isMarked: true, selector: findKind(call.location), declaration: call.origin,
+			memberPath: findMemberPath(argument.Expr, call.location), isMerged: isWithin(mergeArguments, call.location), selectsNull: isWithin(nullConditions, call.location),
+		})
+		if call.argument != nil && isNativeSyntax {
+			markedRanges = append(markedRanges, call.argument.Range())
 		}
 	}
-	return ""
+	elementAttributes, splatAttributes := listElementAttributes(argument.Expr)
+	for _, traversal := range argument.Expr.Variables() {
+		reference, nameCount := sourceReference{argument: name, innerArgument: argument.Name, target: traversal.RootName() + "." + getReferenceName(traversal, 1)}, 2
+		if traversal.RootName() == "data" {
+			reference.target, nameCount = reference.target+"."+getReferenceName(traversal, 2), 3
+		}
+		reference.elementAttribute, reference.path = getReferenceName(traversal, nameCount+1), listPathNames(traversal, nameCount)
+		_, isReference := argument.Expr.(*hclsyntax.ScopeTraversalExpr)
+		reference.isWholeArgument = isReference && len(traversal) == nameCount+len(reference.path)
+		if len(traversal) <= nameCount {
+			reference.elementAttribute, reference.splatAttribute = elementAttributes[traversal.SourceRange()], splatAttributes[traversal.SourceRange()]
+		} else if index, isIndex := traversal[nameCount].(hcl.TraverseIndex); isIndex && index.Key.Type() == cty.Number {
+			nameCount, reference.hasConstantIndex = nameCount+1, true
+		}
+		reference.target, reference.attribute = joinAddress(module, reference.target), getReferenceName(traversal, nameCount)
+		reference.memberPath = findMemberPath(argument.Expr, traversal.SourceRange())
+		reference.isMerged, reference.selectsNull = isWithin(mergeArguments, traversal.SourceRange()), isWithin(nullConditions, traversal.SourceRange())
+		reference.isMarked = slices.ContainsFunc(markedRanges, traversal.SourceRange().Overlaps)
+		reference.selector = findKind(traversal.SourceRange())
+		references = append(references, reference)
+	}
+	return references
 }
 
 // listElementAttributes returns NAME of each COLLECTION[EXPRESSION].NAME and of each COLLECTION[*].NAME in expression, by the range of COLLECTION.
@@ -182,7 +195,7 @@ func listElementAttributes(expression hcl.Expression) (names, splatNames map[hcl
 
 // findReference returns the first reference that satisfies isFound among pending and those that they lead to without a mark.
 func (g referenceGraph) findReference(pending []sourceReference, isFound func(sourceReference) bool) (sourceReference, bool) {
-	isVisited := map[[2]string]bool{}
+	isVisited := map[[3]string]bool{}
 	for pending = slices.Clip(pending); len(pending) > 0; pending = pending[1:] {
 		reference := pending[0]
 		if _, hasInstances := g[reference.target+instancesSuffix]; hasInstances {
@@ -194,7 +207,7 @@ func (g referenceGraph) findReference(pending []sourceReference, isFound func(so
 		if isFound(reference) {
 			return reference, true
 		}
-		key := [2]string{reference.target, reference.attribute}
+		key := [3]string{reference.target, reference.attribute, fmt.Sprintf("%q", reference.path)}
 		if reference.isMarked || isVisited[key] {
 			continue
 		}
@@ -203,9 +216,9 @@ func (g referenceGraph) findReference(pending []sourceReference, isFound func(so
 		isOneOutput := names[len(names)-2] == "module" && reference.attribute != ""
 		// The AWS provider copies no tag or password into a listed attribute.
 		skipsInert := strings.HasPrefix(names[len(names)-2], "aws_") && listedAttributes[reference.attribute]
-		isOneMember := (names[len(names)-2] == "local" || names[len(names)-2] == "var") && reference.attribute != ""
+		hasMembers := names[len(names)-2] == "local" || names[len(names)-2] == "var"
 		for _, next := range g[reference.target] {
-			if isOneMember && next.member != "" && norm.NFC.String(next.member) != norm.NFC.String(reference.attribute) { // OpenTofu normalizes names.
+			if hasMembers && !mayOverlap(reference.path, next.memberPath) {
 				continue
 			}
 			if (!isOneOutput || next.argument == reference.attribute) && (!skipsInert || !inertAttributes[next.argument]) {
@@ -241,6 +254,7 @@ func (p *planMapper) listUnmarkedCopies() map[string]string {
 	}
 	p.addRemoteOutputs(origins)
 	p.addDefaultTagCopies(origins)
+	p.addLocationCopies(origins)
 	return origins
 }
 

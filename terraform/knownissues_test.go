@@ -33,13 +33,16 @@ func TestOldNameIsNotLoggedAfterItsSecretSourceHasLeftThePlan(t *testing.T) {
 	knownbug.ExpectFailure(t, "L17", violation, "old name")
 }
 
-// An attestor can depend on the absence of the topic, whose ARN the plan has as unknown.
-func TestCreationOfATopicAffectsItsARN(t *testing.T) {
-	var violation error
-	if affects := getDescription(mapLastChange(formatCreation("aws_sns_topic", `"name":"alerts"`, `"arn":true`)), "affects"); !strings.Contains(affects, ":alerts") {
-		violation = errors.New("the change affects only " + affects)
+// V5-300: an attestor can depend on the absence of the object, whose ARN the plan has as unknown.
+func TestCreationOfAnObjectAffectsItsARN(t *testing.T) {
+	checkType := func(resourceType, suffix string) error {
+		if affects := getDescription(mapLastChange(formatCreation(resourceType, `"name":"alerts"`, `"arn":true`)), "affects"); !strings.Contains(affects, suffix) {
+			return errors.New("the change affects only " + affects)
+		}
+		return nil
 	}
-	knownbug.ExpectFailure(t, "V5-300", violation, "affects only")
+	require.NoError(t, checkType("aws_sns_topic", ":alerts"))
+	knownbug.ExpectFailure(t, "V5-300", checkType("aws_ecs_cluster", ":cluster/alerts"), "affects only")
 }
 
 func TestPublicValueThatEqualsASecretIsLogged(t *testing.T) {
@@ -95,4 +98,36 @@ func TestRemoteStateThatNeverHadAnInstanceIsNoSecret(t *testing.T) {
 	}
 	require.NoError(t, checkSourceType("aws_vpc"))
 	knownbug.ExpectFailure(t, "V5-424", checkSourceType("terraform_remote_state"), "can derive from data.terraform_remote_state.a.outputs")
+	knownbug.ExpectFailure(t, "V5-456", checkSourceType("aws_ssm_parameter"), "can derive from data.aws_ssm_parameter.a")
+}
+
+// The template has ${names[sensitive(file("tenant.txt"))]}. A saved plan contains neither file.
+func TestNameThatATemplateSelectsWithItsOwnSecretIsNotLogged(t *testing.T) {
+	checkName := func(expression string) error {
+		return checkTextIsNotLogged(readSavedPlan(t, formatCreation("aws_sns_topic", `"name":"pool-two"`, ""), `resource "aws_sns_topic" "a" { name = `+expression+` }`), "pool-two")
+	}
+	require.NoError(t, checkName(`local.names[sensitive(file("tenant.txt"))]`))
+	knownbug.ExpectFailure(t, "V5-453", checkName(`templatefile("name.tpl", { names = local.names })`), "the log contains")
+}
+
+// Each plan would have another instance, argument or name with another secret.
+func TestAbsenceThatASecretDeterminesIsNotLogged(t *testing.T) {
+	text := addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"alerts"`, ""), "tenant-bravo")
+	for _, arguments := range []string{
+		`count = var.a == "tenant-bravo" ? 1 : 0`,
+		`kms_key_id = { tenant-alpha = "key", tenant-bravo = null }[var.a]`,
+		`name = merge({ name = "alerts" }, var.a == "tenant-alpha" ? { name = "alpha" } : local.null_value).name`,
+	} {
+		plan := readSavedPlan(t, text, `resource "aws_sns_topic" "a" { `+arguments+` }`)
+		knownbug.ExpectFailure(t, "V5-454", checkTextIsNotLogged(plan, "alerts"), "the log contains")
+	}
+}
+
+func TestRegionFromATemplateWithoutASecretIsNotRefused(t *testing.T) {
+	checkSettings := func(expression string) error {
+		_, err := readSavedPlan(t, formatCreation("aws_sns_topic", `"name":"alerts","region":"eu-west-1"`, ""), `provider "aws" { region = yamldecode(`+expression+`).region }`).ListChanges(nil)
+		return err
+	}
+	require.NoError(t, checkSettings(`file("settings.yaml")`))
+	knownbug.ExpectFailure(t, "V5-456", checkSettings(`templatefile("settings.yaml", {})`), "can derive its region")
 }

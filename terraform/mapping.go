@@ -180,7 +180,7 @@ func (p *Plan) readResources(digestKey []byte) (mappers []*resourceMapper) {
 	shared.getResourceValues, shared.getUnmarkedCopies = sync.OnceValue(p.listResourceValues), sync.OnceValue(shared.listUnmarkedCopies)
 	shared.getPresentSources, shared.getLoggedGraph = sync.OnceValue(shared.listPresentSources), sync.OnceValue(p.buildLoggedGraph)
 	shared.getIdentifierArguments, shared.getStructureGraph = sync.OnceValue(shared.listIdentifierArguments), sync.OnceValue(p.buildStructureGraph)
-	shared.getLocationOrigins = sync.OnceValue(shared.listLocationOrigins)
+	shared.getLocationOrigins = sync.OnceValue(func() map[string]string { return shared.listLocationOrigins(shared.getUnmarkedCopies()) })
 	shared.observeAccounts()
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned, p.listEphemeralChanges()) {
 		if mapper := shared.readResource(&resource); resource.hasEffect() {

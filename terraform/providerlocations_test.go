@@ -75,3 +75,47 @@ func TestAccountThatASecretSelectsIsNotLogged(t *testing.T) {
 		`"provider_config":{"aws":{"name":"aws","expressions":{"assume_role":[{"role_arn":{"references":["var.a"]}}]}}},"root_module":{`, 1)).ListChanges(nil)
 	checkSensitiveError(t, err, true, "the JSON alone")
 }
+
+// V5-450: the new role has neither a region nor an ARN, and its account is not bound.
+func TestSensitiveLocationIsNotLoggedThroughADataSource(t *testing.T) {
+	for _, test := range []struct{ argument, sourceType, values, location string }{
+		{"assume_role { role_arn = %s }", "aws_caller_identity", `"account_id":"` + otherAccount + `","id":"` + otherAccount + `"`, otherAccount},
+		{"profile = %s", "aws_iam_account_alias", `"id":"alias"`, "data.aws_iam_account_alias.a.id"},
+		{"region = local.regions[%s]", "aws_region", `"id":"ap-south-1"`, "ap-south-1"},
+		{"region = local.regions[%s]", "aws_availability_zones", `"id":"ap-south-1","region":"ap-south-1"`, "ap-south-1"},
+	} {
+		text := addMembers(addSensitiveVariable(formatCreation("aws_iam_group", `"name":"ci"`, ""), "tenant-bravo"), `"prior_state":{"values":{"root_module":{"resources":[
+			{"address":"data.`+test.sourceType+`.a","mode":"data","type":"`+test.sourceType+`","values":{`+test.values+`}}]}}}`)
+		text = strings.Replace(text, `"root_module":{"variables"`, `"provider_config":{"aws":{"name":"aws"}},"root_module":{"variables"`, 1)
+		for inputs, isRefused := range map[[2]string]bool{{"var.a", ""}: true, {"var.a", test.location}: false, {"var.public", ""}: false} {
+			source := "provider \"aws\" {\n" + fmt.Sprintf(test.argument, inputs[0]) + "\n}\n" + `resource "aws_iam_group" "a" { name = strrev(data.` + test.sourceType + `.a.id) }`
+			_, err := readSavedPlan(t, addMembers(text, fmt.Sprintf(`"output_changes":{"declog_public":{"after":[%q]}}`, inputs[1])), source).ListChanges(nil)
+			checkSensitiveError(t, err, isRefused, fmt.Sprint(test.sourceType, inputs))
+		}
+	}
+}
+
+// V5-455.
+func TestExternalIDOfAProviderDoesNotDetermineItsAccount(t *testing.T) {
+	text := addSensitiveVariable(formatResources(formatResource("aws_sns_topic.a", "delete", `"arn":"arn:aws:sns:r:`+otherAccount+`:alerts"`, "")), "tenant-bravo")
+	for _, file := range [][2]string{
+		{"m-/a.tf.json", `{"provider":{"aws":[{"assume_role":[{"role_arn":"${%s}","external_id":"${var.a}"}]}]}}`},
+		{"m-/a.tf.json", `{"provider":{"aws":{"assume_role":{"role_arn":"${%s}","external_id":"${var.a}"}}}}`},
+		{"m-/a.tf", `locals { roles = [{ arn = %s, external_id = var.a }] }
+			provider "aws" {
+				dynamic "assume_role" {
+					for_each = local.roles
+					content {
+						role_arn    = assume_role.value.arn
+						external_id = assume_role.value.external_id
+					}
+				}
+			}`},
+	} {
+		for role, isRefused := range map[string]bool{"var.a": true, "var.public": false} {
+			source := fmt.Sprintf(file[1], role)
+			_, err := readSavedPlan(t, text, "", file[0], source).ListChanges(nil)
+			checkSensitiveError(t, err, isRefused, source)
+		}
+	}
+}

@@ -10,8 +10,9 @@ import (
 	"github.com/hashicorp/hcl/v2/hclsyntax"
 )
 
-// A selector is an operand that determines a result without passing its mark to it: the key of an object's element, and an argument of
-// can or try that can fail. The result reveals something about the selector, so it counts as sensitive if the selector does.
+// A selector is an operand that determines a result without passing its mark to it: the key of an object's element, an argument of
+// can or try that can fail, an argument of templatestring, a count, and a condition that passes null to merge.
+// The result reveals something about the selector, so it counts as sensitive if the selector does.
 
 // selectorKind says how much of a value can determine a result without its mark. A greater kind includes the lesser ones.
 type selectorKind int
@@ -20,7 +21,7 @@ const (
 	noSelector selectorKind = iota
 	// structureSelector is a plain reference in can or try. It fails if a member or an element is absent.
 	structureSelector
-	// valueSelector is an index, or any other argument of can or try.
+	// valueSelector is an index, an argument of templatestring, or any other argument of can or try.
 	valueSelector
 )
 
@@ -66,6 +67,9 @@ func listNativeSelectors(root hclsyntax.Expression) (selectors []selector) {
 				if _, isReference := argument.(*hclsyntax.ScopeTraversalExpr); isReference {
 					kind = structureSelector
 				}
+				if name == "templatestring" { // The template can use each variable as an index.
+					selectors = append(selectors, selector{argument, valueSelector})
+				}
 				if name == "can" || name == "try" && index < len(node.Args)-1 {
 					selectors = append(selectors, selector{argument, kind})
 				}
@@ -83,22 +87,58 @@ func listNativeSelectors(root hclsyntax.Expression) (selectors []selector) {
 // addIteratedSelectors takes the references of one block. If a selector has the value of a dynamic block, or each.value,
 // the for_each that supplies it becomes a selector of the same top-level argument.
 func addIteratedSelectors(references []sourceReference) []sourceReference {
-	kinds := map[string]selectorKind{}
+	kinds, readers, isNested := map[string]selectorKind{}, map[string][]sourceReference{}, map[string]bool{}
 	for _, r := range references {
 		if r.selector != noSelector && strings.HasSuffix(r.target, ".value") {
-			kinds[r.argument] = max(kinds[r.argument], r.selector)
+			kinds[r.argument], readers[r.argument] = max(kinds[r.argument], r.selector), append(readers[r.argument], r)
 		}
+		isNested[r.argument] = isNested[r.argument] || r.innerArgument != r.argument
 	}
 	var added []sourceReference
 	for _, argument := range slices.Sorted(maps.Keys(kinds)) {
 		for _, r := range references {
 			if r.innerArgument == "for_each" && (r.argument == argument || r.argument == "for_each") {
-				r.argument, r.member, r.selector = argument, "", kinds[argument]
-				added = append(added, r)
+				r.argument, r.memberPath, r.selector = argument, nil, kinds[argument]
+				r.isWholeArgument = r.isWholeArgument && !isNested[argument] // An inner iterator has another path.
+				added = append(added, narrowCollection(r, readers[argument])...)
 			}
 		}
 	}
 	return append(references, added...)
+}
+
+// listMergeOperands returns the arguments of merge that are no object constructors, and the operands that can select a literal null:
+// a condition, and the key of lookup. merge drops the mark of a null argument.
+func listMergeOperands(expression hcl.Expression) (arguments, conditions []hcl.Range) {
+	isNull := func(operand hclsyntax.Expression) bool {
+		value, diagnostics := operand.Value(nil)
+		return !diagnostics.HasErrors() && value.IsNull()
+	}
+	visitNode := func(node hclsyntax.Node) hcl.Diagnostics {
+		switch node := node.(type) {
+		case *hclsyntax.ConditionalExpr:
+			if isNull(node.TrueResult) || isNull(node.FalseResult) {
+				conditions = append(conditions, node.Condition.Range())
+			}
+		case *hclsyntax.FunctionCallExpr:
+			name := strings.TrimPrefix(node.Name, "core::")
+			if name == "lookup" && len(node.Args) == 3 && isNull(node.Args[2]) {
+				conditions = append(conditions, node.Args[1].Range())
+			}
+			for _, argument := range node.Args {
+				if _, isObject := argument.(*hclsyntax.ObjectConsExpr); name == "merge" && !isObject {
+					arguments = append(arguments, argument.Range())
+				}
+			}
+		}
+		return nil
+	}
+	for _, root := range listNativeExpressions(expression) {
+		if root != nil {
+			_ = hclsyntax.VisitAll(root, visitNode)
+		}
+	}
+	return arguments, conditions
 }
 
 // buildGraph returns the references without those in the arguments of resources that do not satisfy isKept.
@@ -161,6 +201,36 @@ func (p *planMapper) isSensitiveOperand(r sourceReference) bool {
 	return !strings.HasPrefix(r.declaration, "provider::") && p.isSensitiveReference(r)
 }
 
+// listCountInputs returns the references in the count of the block that r reads, unless r fails without its instance and has no fallback.
+func (p *planMapper) listCountInputs(r sourceReference) []sourceReference {
+	graph := p.declarations.references
+	if _, hasInstances := graph[r.target+instancesSuffix]; !hasInstances || r.hasConstantIndex && r.selector == noSelector {
+		return nil
+	}
+	if inputs := graph[r.target+".var.count"]; inputs != nil {
+		return inputs
+	}
+	return slices.DeleteFunc(slices.Clone(graph[r.target]), func(input sourceReference) bool { return input.argument != "count" })
+}
+
+// listNullConditions returns the references that can make r null, if r is an argument of merge.
+func (p *planMapper) listNullConditions(r sourceReference) (conditions []sourceReference) {
+	if r.isMerged {
+		p.getStructureGraph().findReference([]sourceReference{r}, func(next sourceReference) bool {
+			if next.selectsNull {
+				conditions = append(conditions, next)
+			}
+			return false
+		})
+	}
+	return conditions
+}
+
+// isKnownSecret is isSensitiveOperand, except for the call of a template, which need not have a secret (V5-453).
+func (p *planMapper) isKnownSecret(r sourceReference) bool {
+	return r.declaration != "templatefile()" && r.declaration != "templatestring()" && p.isSensitiveOperand(r)
+}
+
 // findSensitiveSelector returns a sensitive value that is in a selector to which one of pending leads.
 func (p *planMapper) findSensitiveSelector(pending []sourceReference) (origin sourceReference, isFound bool) {
 	isVisited := map[string]bool{}
@@ -169,6 +239,13 @@ func (p *planMapper) findSensitiveSelector(pending []sourceReference) (origin so
 		_, isFound = p.getLoggedGraph().findReference(pending, func(r sourceReference) (isSensitive bool) {
 			if !isVisited[r.getAddress()] {
 				isVisited[r.getAddress()], inputs = true, append(inputs, p.listUnlistedInputs(r)...)
+			}
+			countInputs := p.listCountInputs(r)
+			if key := r.target + instancesSuffix; len(countInputs) > 0 && !isVisited[key] {
+				isVisited[key], inputs = true, append(inputs, countInputs...)
+			}
+			if origin, isSensitive = p.getStructureGraph().findReference(slices.Concat(countInputs, p.listNullConditions(r)), p.isKnownSecret); isSensitive {
+				return true
 			}
 			switch r.selector {
 			case valueSelector:
@@ -197,8 +274,8 @@ func (m *resourceMapper) checkSelectors() error {
 	if !isFound {
 		return nil
 	}
-	return fmt.Errorf("an argument can depend on %s, which is %w; an index, try and can drop its mark, so keep it out of them, or, if it is no secret, "+
-		"list its origin in the root output %s", origin.getOrigin(), ErrSensitiveValue, publicOutput)
+	return fmt.Errorf("an argument can depend on %s, which is %w; an index, try, can, count, templatestring and a null argument of merge drop its mark, "+
+		"so keep it out of them and out of the values that they read; only if %[1]s is no secret, list it in the root output %[3]s", origin.getOrigin(), ErrSensitiveValue, publicOutput)
 }
 
 // mayDependOnSelector reports whether a reference of the resource that satisfies isSelected can lead to a sensitive selector.

@@ -178,3 +178,84 @@ func TestSearchForSelectorsDoesNotDependOnTheNameOfAModule(t *testing.T) {
 		})
 	}
 }
+
+// checkTopicNames requires ErrSensitiveValue for exactly those names of a topic whose value in expectedRefusals is true.
+func checkTopicNames(t *testing.T, source string, expectedRefusals map[string]bool) {
+	t.Helper()
+	text := addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"web"`, ""), "tenant-bravo")
+	for name, isRefused := range expectedRefusals {
+		_, err := readSavedPlan(t, text, source+"\nresource \"aws_sns_topic\" \"a\" {\nname = "+name+"\n}").ListChanges(nil)
+		checkSensitiveError(t, err, isRefused, name)
+	}
+}
+
+// V5-451.
+func TestSensitiveArgumentOfTemplatestringIsASelector(t *testing.T) {
+	checkTopicNames(t, "", map[string]bool{
+		"templatestring(local.template, { key = var.a })": true, "core::templatestring(var.a, {})": true, "templatestring(local.template, { key = var.public })": false,
+	})
+}
+
+// V5-451.
+func TestSensitiveCountIsASelectorForTheReadersOfItsBlock(t *testing.T) {
+	checkTopicNames(t, `data "aws_partition" "a" { count = var.a == "tenant-alpha" ? 1 : 0 }
+		resource "aws_sqs_queue" "chained" { count = length(data.aws_partition.a) }
+		resource "aws_sqs_queue" "public" { count = var.public }
+		resource "aws_sqs_queue" "templated" { count = templatefile("a", {}) }`, map[string]bool{
+		`can(data.aws_partition.a[0].id) ? "a" : "web"`: true, "length(data.aws_partition.a)": true, "length(aws_sqs_queue.chained[*].name)": true,
+		"data.aws_partition.a[0].id": false, "length(aws_sqs_queue.public)": false, "length(aws_sqs_queue.templated)": false,
+	})
+}
+
+// V5-451.
+func TestSensitiveConditionThatPassesNullToMergeIsASelector(t *testing.T) {
+	checkTopicNames(t, `locals { optional = var.a == "tenant-alpha" ? null : { name = "alpha" } }`, map[string]bool{
+		`merge({ name = "web" }, var.a == "tenant-alpha" ? { name = "alpha" } : null).name`: true,
+		`merge({ name = "web" }, local.optional).name`:                                      true,
+		`merge({ name = "web" }, lookup(local.overrides, var.a, null)).name`:                true,
+		`merge({ name = "web" }, var.public ? { password = var.a } : null).name`:            false,
+		`merge({ name = "web" }, { password = var.a == "" ? null : var.a }).name`:           false,
+	})
+}
+
+// V5-455.
+func TestSelectorDoesNotReadTheSiblingsOfItsMember(t *testing.T) {
+	checkTopicNames(t, `locals {
+			settings = { db = { name = "web", password = var.a, policy = templatefile("a", {}) }, keyed = { (var.a) = "web" }, decoded = jsondecode(var.a) }
+			items    = { web = { name = "web", password = var.a, policy = templatefile("a", {}) } }
+			nested   = { web = { rules = [{ name = var.a }] } }
+		}
+		resource "aws_db_instance" "a" {
+			for_each = toset(["a"])
+			password = var.a
+		}`, map[string]bool{
+		`try(local.settings.db.name, "web")`: false, `try(local.settings.db.password.a, "web")`: true, `try(local.settings.db.policy, "web")`: true,
+		`try(local.settings.keyed.name, "web")`: true, `try(local.settings.decoded.name, "web")`: true, `try(local.settings.db["password"].a, "web")`: true,
+		"try(local.settings.db.name, local.settings.db.password.a, 1)":                                        true,
+		"try(each.value.name, each.key)\nfor_each = local.items":                                              false,
+		"try(each.value.name, each.value.password.a, each.key)\nfor_each = local.items":                       true,
+		"try(each.value.policy, each.key)\nfor_each = local.items":                                            true,
+		"try(each.value.name, each.key)\nfor_each = local.settings":                                           true,
+		"try(each.value.name, each.key)\nfor_each = local.nested.web[\"rules\"]":                              true,
+		"try(each.value.name, each.key)\nfor_each = { for k, v in local.items : k => { name = v.password } }": true,
+		"local.names[lookup(each.value, \"password\")]\nfor_each = local.items":                               true,
+	})
+}
+
+// V5-455.
+func TestSelectorOnAChainedResourceReadsOnlyItsAttribute(t *testing.T) {
+	text := addMembers(formatCreation("aws_sns_topic", `"name":"web"`, ""), `"prior_state":{"values":{"root_module":{"resources":[
+		{"address":"aws_db_instance.a[\"a\"]","mode":"managed","type":"aws_db_instance","provider_name":"registry.terraform.io/hashicorp/aws",
+		"values":{"identifier":"web","password":"k7qz2m9xw4vb"},"sensitive_values":{"password":true}}]}}}`)
+	for attribute, isRefused := range map[string]bool{"identifier": false, "password": true} {
+		_, err := readSavedPlan(t, text, `resource "aws_db_instance" "a" {
+				for_each   = toset(["a"])
+				identifier = "web"
+			}
+			resource "aws_sns_topic" "a" {
+				for_each = aws_db_instance.a
+				name     = can(each.value.`+attribute+`.a) ? "a" : "web"
+			}`).ListChanges(nil)
+		checkSensitiveError(t, err, isRefused, attribute)
+	}
+}

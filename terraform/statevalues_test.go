@@ -173,7 +173,8 @@ func TestGrantDoesNotLogARoleNameThatOnlyTheStateHas(t *testing.T) {
 // L17.
 func TestOldIdentifierIsNotLoggedIfItsDependencyHasLeftThePlan(t *testing.T) {
 	for dependency, isLogged := range map[string]bool{
-		remoteState: false, "module.m.data.aws_sqs_queue.a": false, "aws_sqs_queue.removed": false, "aws_sqs_queue.kept": true, "module.m.data.aws_region.a": true,
+		remoteState: false, "module.m.data.aws_sqs_queue.a": false, "aws_sqs_queue.removed": false, "aws_sqs_queue.kept": true,
+		"module.m.data.aws_region.a": false, "module.m.data.aws_partition.a": true,
 	} {
 		for public, isLogged := range map[string]bool{"": isLogged, "aws_sns_topic.a": true, dependency: true} {
 			text := addMembers(formatResources(formatResource("aws_sns_topic.a", "delete", `"name":"contract"`, "")), fmt.Sprintf(
