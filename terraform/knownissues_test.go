@@ -131,3 +131,17 @@ func TestRegionFromATemplateWithoutASecretIsNotRefused(t *testing.T) {
 	require.NoError(t, checkSettings(`file("settings.yaml")`))
 	knownbug.ExpectFailure(t, "V5-456", checkSettings(`templatefile("settings.yaml", {})`), "can derive its region")
 }
+
+func TestSiblingOfAMemberIsNotReadThroughASecondReference(t *testing.T) {
+	checkObject := func(object string) error {
+		text := addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"web"`, ""), "k7qz2m9xw4vb")
+		_, err := readSavedPlan(t, text, `locals {
+				database = { name = "web", password = var.a }
+				alias    = local.database
+			}
+			resource "aws_sns_topic" "a" { name = try(`+object+`.name, "web") }`).ListChanges(nil)
+		return err
+	}
+	require.NoError(t, checkObject("local.database"))
+	knownbug.ExpectFailure(t, "V5-457", checkObject("local.alias"), "can depend on var.a")
+}

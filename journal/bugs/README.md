@@ -368,6 +368,14 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-422](v5-422-selected-value-in-other-attributes.md) | Closed | a selected value was logged through `tags_all`, an ARN or a provider's region |
 | [V5-423](v5-423-can-tests-member-of-secret.md) | Closed | `can` showed whether a decoded secret had a member |
 | [V5-424](v5-424-harmless-selectors-refused.md) | Open | a policy document or a disabled remote state gets a plan refused |
+| [V5-450](v5-450-location-through-data-source.md) | Closed | a sensitive account or region was logged through a data source |
+| [V5-451](v5-451-further-selectors.md) | Closed | `templatestring`, `count` and `merge` dropped the mark of a secret |
+| [V5-452](v5-452-removed-region-source.md) | Closed | an old name from a removed `aws_region` was logged |
+| [V5-453](v5-453-template-selects-with-own-secret.md) | Open | a template can select a logged name with a secret that it reads itself |
+| [V5-454](v5-454-absence-reveals-secret.md) | Open | the log shows an absence that a secret has determined |
+| [V5-455](v5-455-sibling-of-selected-member.md) | Closed | a secret or template beside the member that is read failed a plan |
+| [V5-456](v5-456-refusals-without-a-secret.md) | Open | a region from a template, or a disabled parameter, fails a plan without a secret |
+| [V5-457](v5-457-sibling-behind-second-reference.md) | Open | `try` on a member fails a plan if a second reference leads to a secret sibling |
 | [V5-482](v5-482-backup-unreadable-after-rotation.md) | Closed | after a key rotation, commands failed on an earlier read-only backup |
 | [V5-483](v5-483-no-anchor-before-first-seal.md) | Closed | a backup served an item that was redacted before the first seal |
 | [V5-484](v5-484-export-stops-at-later-redaction.md) | Closed | the export of a backup stopped at a later redaction |

@@ -43,3 +43,12 @@ With OpenTofu, a selected and a constant name gave the same plan and state, apar
 The gate has no other input. A record of origins in the log would cover only objects that were created through the gate, and it refuses to create these. Hence a fix must hide every old identifier that nobody has declared public.
 A `data.delete` and the removal of a rule must name their object, because the evidence, the judges and the restrictions refer to that name. So each of them would be an error until it is declared, in every configuration, which ends the promise that deletions are mapped and judged.
 That refusal is possible, so this is an open bug and not a limit. It would move the judgment to the author of the declaration, who can already avoid the leak by deleting the resource while its block and its secret are in the plan.
+
+## The selected name beside its secret
+
+A model that tested V5-421 disputed this argument for the selected name: its secret is still in the plan, so V5-421's rule could hide it, at a cost only for plans with secrets. That is correct, and two versions were built. Both hid the name in the test.
+
+- With any sensitive value in the plan as a possible origin, the deletion of a database failed because of its own password.
+- With only sensitive variables, an update of the tags of an unrelated resource affected a wildcard instead of its ARN. By the same rule, each deletion of a data store or a `for_each` instance beside a password variable is an error.
+
+Both were dropped, because the ordinary deletion beside a secret no longer passes. The gate refuses to create a selected name, so the leak needs an object that was created without it.

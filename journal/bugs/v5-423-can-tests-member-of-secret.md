@@ -13,3 +13,4 @@ A selector on `each.value` now taints only its own argument, so `password = try(
 **Tests.** Those with this ID in `terraform/selectors_test.go`. With OpenTofu, the pairs for a local value, a `for` expression, `each.value` and `terraform_data` gave different entries before the fix, and errors after it.
 
 **Cost.** `name = try(each.value.name, "web")` is an error if any member of `for_each` is sensitive or comes from an undeclared template, and likewise for a variable. `lookup` passes, but the user cannot edit a third party's module, and must then pass the secret in another variable.
+[V5-455](v5-455-sibling-of-selected-member.md) has reduced that cost.

@@ -1,0 +1,12 @@
+# V5-456: a region from a template, or a disabled parameter, fails a plan without a secret (open)
+
+Found by a model that tested the fixes of [V5-420](v5-420-template-fails-on-secret.md) to [V5-424](v5-424-harmless-selectors-refused.md), with OpenTofu, the AWS provider, a mock of AWS and a development cluster.
+
+Both passed before those fixes.
+
+| Refused | The plan that looks the same, and has a secret |
+|---|---|
+| A provider's region from `yamldecode(templatefile(...))` | The template returns a part of `sensitive(file(...))`. The provider drops that mark, and each change would log the region ([V5-422](v5-422-selected-value-in-other-attributes.md)) |
+| The removal of a `for_each` instance that refers to an `aws_ssm_parameter` with `count = 0` | An earlier targeted run has disabled the data source, after it had returned a secret ([V5-421](v5-421-data-source-without-values.md)) |
+
+Passing either would reopen that leak, so both stay. The expected failures are `TestRegionFromATemplateWithoutASecretIsNotRefused` and `TestRemoteStateThatNeverHadAnInstanceIsNoSecret`.
