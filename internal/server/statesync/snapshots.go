@@ -8,6 +8,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -246,6 +247,7 @@ func (s *Snapshots) install(restored *ledger.Ledger, snapshot *ledger.Snapshot) 
 	}
 	s.config.Logger.Info("installing a certified snapshot", "height", snapshot.Height, "log_size", snapshot.LogSize)
 	s.shardRepair.AddRange(max(s.config.Finalized.GetCheckpoint().GetLogSize(), s.durableLogSize), snapshot.LogSize)
+	s.config.Store.MarkSkipped(format.Catalog(restored.GetCatalog()).GetEnd())
 	s.config.Store.SkipTo(snapshot.Height, snapshot.LogSize, restored.GetFrontier())
 	s.savedHeight = snapshot.Height
 	s.save(snapshot, nil, func() {

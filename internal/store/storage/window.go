@@ -60,6 +60,8 @@ type window struct {
 	FirstUntrimmed uint32 `json:"first_untrimmed,omitempty"`
 	// RemovedBytes is at most the store's byte count at the start of the first log segment whose file exists.
 	RemovedBytes uint64 `json:"removed_bytes,omitempty"`
+	// Skipped holds the ranges of MarkSkipped, in ascending order.
+	Skipped []HistoryRange `json:"skipped,omitempty"`
 }
 
 func (w *window) countTrimmed() int { return max(int(w.FirstUntrimmed)-int(w.Partitions[0].Number), 0) }
@@ -137,9 +139,11 @@ func (s *Store) SetEvictionLimit(limit Position) {
 	s.evictionLimit = &limit
 }
 
-// EvictionCandidate is the history from Start to End of the partitions that the hot window has no room for.
+// EvictionCandidate is the history of the partitions that the hot window has no room for.
 type EvictionCandidate struct {
-	Start, End Position
+	// Ranges omits what MarkSkipped has recorded. The last range ends at End.
+	Ranges []HistoryRange
+	End    Position
 	// IsUrgent means that the usage exceeds admissionThreshold or the disk limit.
 	IsUrgent bool
 }
@@ -154,7 +158,8 @@ func (s *Store) FindEvictionCandidate() (candidate EvictionCandidate, isFound bo
 		end++
 	}
 	isUrgent := s.exceedsWindow(first, admissionThreshold) || s.exceedsDiskLimit(first)
-	return EvictionCandidate{s.window.getStart(first), s.window.getStart(end), isUrgent}, end > first
+	history := HistoryRange{s.window.getStart(first), s.window.getStart(end)}
+	return EvictionCandidate{s.window.excludeSkipped(history), history.End, isUrgent}, end > first
 }
 
 // GetLowWatermark returns the history that the store may lack without reporting a gap. It does not block.
@@ -369,7 +374,9 @@ func (s *Store) advanceWindow(captured *manifest) {
 	for w.countTrimmed() > 0 && w.LowWatermark.contains(*w.Partitions[0].End) {
 		w.Evicted, w.Partitions = w.Partitions[0], w.Partitions[1:]
 	}
+	w.Skipped = w.filterSkipped(func(end Position) bool { return !w.getStart(w.countTrimmed()).contains(end) })
 	captured.Window = *w
+	captured.Window.Skipped = w.filterSkipped(captured.getEnd().contains) // A crash undoes a SkipTo that is later than captured.
 }
 
 // findEvictedNode returns the hash of node if it is in the frontier of the deleted entries, or nil.

@@ -93,7 +93,7 @@ func (c *evictionCheck) selectValid(pass *evictionPass, held format.NumberSet) *
 	return pass
 }
 
-// getSegmentLimit bounds a pass to the newest segments of its range, which after Store.SkipTo includes history that the store never had.
+// getSegmentLimit bounds a pass to the newest segments of each range, because an earlier release did not record the history that it skipped.
 // It is 32 times the number of full segments in a partition, because those of an idle log are smaller.
 func (c *evictionCheck) getSegmentLimit() uint64 {
 	return max(4*c.env.Store.GetWindowUsage().LimitBytes/c.env.Log.GetArchiveParameters().GetSegmentBytes(), minCheckedSegmentLimit)
@@ -104,16 +104,24 @@ func (c *evictionCheck) startPass(candidate storage.EvictionCandidate) {
 		return
 	}
 	c.isLocating = true
-	read.Run(c.repairer.Readers, func(r *read.Reader) (format.NumberRange, error) {
-		return r.FindSegmentsBetween(candidate.Start, candidate.End)
-	}, func(numbers format.NumberRange, err error) {
+	segmentLimit := c.getSegmentLimit()
+	read.Run(c.repairer.Readers, func(r *read.Reader) (pending format.NumberSet, err error) {
+		for _, history := range candidate.Ranges {
+			numbers, err := r.FindSegmentsBetween(history.Start, history.End)
+			if err != nil {
+				return nil, err
+			}
+			numbers.First = max(numbers.First, numbers.End-min(numbers.End, segmentLimit))
+			pending = pending.AddRanges(numbers)
+		}
+		return pending, nil
+	}, func(pending format.NumberSet, err error) {
 		if err != nil {
 			c.env.Scheduler.RunAfter(environment.RetryDelay, func() { c.isLocating = false })
 			return
 		}
-		numbers.First = max(numbers.First, numbers.End-min(numbers.End, c.getSegmentLimit()))
 		c.isLocating = false
-		c.running = &evictionPass{end: candidate.End, pending: format.NumberSet{}.AddRanges(numbers), progressAt: c.env.Scheduler.GetElapsed()}
+		c.running = &evictionPass{end: candidate.End, pending: pending, progressAt: c.env.Scheduler.GetElapsed()}
 		c.UpdateLimit()
 	})
 }
