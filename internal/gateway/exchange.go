@@ -106,7 +106,7 @@ func (e *exchange) claimCall(ctx context.Context) error {
 	fallback := e.startFallbackQuery(ctx)
 	err := e.authorizeCall(ctx)
 	if errors.Is(err, errObserved) {
-		err = e.claimAuthorization(ctx, nil)
+		err = e.claimObservedCall(ctx)
 	}
 	if err != nil {
 		err = e.confirmUnexecuted(ctx, err, fallback)

@@ -96,3 +96,15 @@ func (e *exchange) answerObservation(ctx context.Context, observation *verify.De
 	}
 	return cmp.Or(e.checkObserved(ctx), errEnded)
 }
+
+// claimObservedCall claims a call without an authorization. Its query supplies the log size and the ledger time for checkWithdrawals.
+func (e *exchange) claimObservedCall(ctx context.Context) error {
+	answer, err := e.checkExecution(ctx, nil)
+	if err != nil {
+		return err
+	}
+	if err := e.checkWithdrawals(ctx, answer); err != nil {
+		return err
+	}
+	return e.claimAuthorization(ctx, nil)
+}

@@ -18,6 +18,7 @@ import (
 // its first key, so no request claims before this instance has indexed the withdrawals up to the request's latest entry.
 
 // checkWithdrawals is checkKnownWithdrawal and checkKnownDenial after all entries up to authorization are indexed.
+// For an observed call, authorization is the answer to a query.
 func (e *exchange) checkWithdrawals(ctx context.Context, authorization *verify.Decision) error {
 	e.raiseKnownLogSize(authorization.Index + 1)
 	if err := e.advanceCursor(ctx, &e.withdrawalCursor); err != nil {
@@ -29,11 +30,11 @@ func (e *exchange) checkWithdrawals(ctx context.Context, authorization *verify.D
 	return e.checkKnownDenial(ctx, authorization)
 }
 
-// checkKnownDenial refuses each commit of the call for the cooldown after operators have denied any of its escalations. It does not need the index of escalations.
+// checkKnownDenial refuses the call, unless operators have approved it, for the cooldown after operators have denied any of its escalations. It does not need the index of escalations.
 func (e *exchange) checkKnownDenial(ctx context.Context, authorization *verify.Decision) error {
 	id := e.call.computeID()
 	index, isIndexed := e.denials.Get(id)
-	if !isIndexed || authorization.Outcome != pb.Outcome_OUTCOME_COMMITTED {
+	if !isIndexed || authorization.Outcome == pb.Outcome_OUTCOME_RESOLVED_APPROVED {
 		return nil
 	}
 	denial, err := e.cluster.GetByIndex(ctx, index)
