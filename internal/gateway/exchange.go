@@ -45,6 +45,8 @@ type exchange struct {
 	conflict     conflict
 	// checkedEndIndex follows the restrictions and suspensions that checkObserved has found not to cover the call.
 	checkedEndIndex uint64
+	// checkedOverrulings is what checkWithdrawals has examined, or nil.
+	checkedOverrulings *overrulings
 	// proposalKey is that of the latest generation that this request has handled.
 	proposalKey string
 }
@@ -80,6 +82,10 @@ func (e *exchange) executeCall(c *call, forward forwardFunc) error {
 	}
 	if err := e.claimCall(waitCtx); err != nil {
 		return err
+	}
+	if err := e.checkLateOverrulings(waitCtx); err != nil {
+		e.recordUnforwarded(e.grant, e.previous)
+		return newClaimAnswer(statusUnavailable, e.grant, "%v: %v", errNotSent, err)
 	}
 	result, err := e.forwardCall(context.WithoutCancel(e.connection), waitCtx, func(ctx context.Context) (outcome, error) { // Canceling it would leave its effect unknown.
 		if err := e.checkWait(); err != nil {

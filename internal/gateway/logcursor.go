@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/internal/clock"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -117,7 +116,7 @@ func (p *pipeline) loadIndexes(ctx context.Context) error {
 
 // requireEscalationIndex returns nil once the index has each escalation whose key the validators may have evicted.
 func (p *pipeline) requireEscalationIndex(ctx context.Context) error {
-	if indexedAt := p.indexedAt.Load(); indexedAt != nil && clock.MeasureAge(*indexedAt) < p.getIdempotencyWindow()/2 {
+	if indexedAt := p.indexedAt.Load(); indexedAt != nil && measureAge(*indexedAt) < p.getIdempotencyWindow()/2 {
 		return nil
 	}
 	if err := p.loadIndexes(ctx); err != nil {

@@ -1,13 +1,11 @@
 package gateway
 
 import (
-	"errors"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/governance"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -67,9 +65,6 @@ func TestWithdrawalBeforeTheClaimOfAnotherAuthorizationStopsTheCall(t *testing.T
 		}
 		return nil
 	}}, nil)
-	var violation error
-	if require.Value(gateway.sendRequest(t.Context(), approvedCall)).status == statusForwarded {
-		violation = errors.New("the call was forwarded after the withdrawal")
-	}
-	knownbug.ExpectFailure(t, "V5-478", violation, "forwarded")
+	requireText(t, gateway.requireStatus(statusUnavailable, approvedCall).body, "just withdrawn")
+	requireEqual(t, gateway.requireStatus(statusRefused, approvedCall).entry, approval)
 }

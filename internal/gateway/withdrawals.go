@@ -24,10 +24,41 @@ func (e *exchange) checkWithdrawals(ctx context.Context, authorization *verify.D
 	if err := e.advanceCursor(ctx, &e.withdrawalCursor); err != nil {
 		return fmt.Errorf("search for a withdrawal of the call: %w", err)
 	}
+	e.checkedOverrulings = new(e.getOverrulings())
 	if err := e.checkKnownWithdrawal(ctx); err != nil {
 		return err
 	}
 	return e.checkKnownDenial(ctx, authorization)
+}
+
+// overrulings holds, for one call, the successors of the indexes of its latest withdrawn authorization and its latest denial. 0 means none.
+type overrulings struct{ withdrawnEnd, denialEnd uint64 }
+
+func (e *exchange) getOverrulings() (known overrulings) {
+	id := e.call.computeID()
+	if index, isIndexed := e.withdrawals.Get(id); isIndexed {
+		known.withdrawnEnd = index + 1
+	}
+	if index, isIndexed := e.denials.Get(id); isIndexed {
+		known.denialEnd = index + 1
+	}
+	return known
+}
+
+// checkLateOverrulings fails if a withdrawal or denial of the call was ordered between checkWithdrawals and e.grant.
+func (e *exchange) checkLateOverrulings(ctx context.Context) error {
+	checked := e.checkedOverrulings
+	if checked == nil { // The request repeats the grant of an admitted call.
+		return nil
+	}
+	e.raiseKnownLogSize(e.grant.Index + 1)
+	if err := e.advanceCursor(ctx, &e.withdrawalCursor); err != nil {
+		return fmt.Errorf("search for a withdrawal of the call: %w", err)
+	}
+	if known := e.getOverrulings(); known.withdrawnEnd > checked.withdrawnEnd || known.denialEnd > checked.denialEnd {
+		return errors.New("operators have just withdrawn or denied it")
+	}
+	return nil
 }
 
 // checkKnownDenial refuses the call, unless operators have approved it, for the cooldown after operators have denied any of its escalations. It does not need the index of escalations.

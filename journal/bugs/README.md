@@ -339,7 +339,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-475](v5-475-open-escalation-decided-again.md) | Closed | a gateway without its index decided an escalated call again |
 | [V5-476](v5-476-denial-of-older-escalation.md) | Closed | the denial of an older escalation did not stop a call's unclaimed commit |
 | [V5-477](v5-477-observed-call-overrules-operators.md) | Closed | an observed domain forwarded a withdrawn or denied call |
-| [V5-478](v5-478-withdrawal-races-with-other-claim.md) | Open | a withdrawal can miss the claim of the call's other authorization |
+| [V5-478](v5-478-withdrawal-races-with-other-claim.md) | Closed | a withdrawal could miss the claim of the call's other authorization |
 | [SB3](sb3-concurrent-large-bundles.md) | Closed | concurrent large bundles exceeded `memory_bytes` |
 | [N107](n107-four-validators-cannot-replace-one.md) | Open | four validators with `f` = 1 cannot replace one |
 | [V5-480](v5-480-executed-mcp-call-recorded-as-failed.md) | Closed | an executed MCP call was recorded as failed, and each retry executed it again |

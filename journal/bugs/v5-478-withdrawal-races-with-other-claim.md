@@ -1,4 +1,4 @@
-# V5-478: a withdrawal can miss the claim of the call's other authorization (open)
+# V5-478: a withdrawal could miss the claim of the call's other authorization
 
 **Found by** a model that ran three gateways under faults, once in 2,927 calls.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The ledger denies only the claim of the withdrawn entry. The gateway extends that to the whole call by a search before its claim, and a withdrawal can be ordered between the two. A wait for a conflicting change widens that interval.
 
-**No fix was tried.** A second search after the grant would close it, and cost every call a round trip. So would a ledger that keeps withdrawals by claim ID, which [V5-405](v5-405-new-gateway-needs-archive.md) needs too.
+**Fix.** The gateway searches again up to its grant. After a new withdrawal or denial, it records the call as not sent and answers `unavailable`, and the retry is `refused`.
+A ledger that keeps withdrawals by claim ID would need no search, and [V5-405](v5-405-new-gateway-needs-archive.md) needs that too. It was not built.
 
-**Test.** `TestWithdrawalBeforeTheClaimOfAnotherAuthorizationStopsTheCall`, an expected failure.
+**Cost.** One more round of searches for each write.
+
+**Test.** `TestWithdrawalBeforeTheClaimOfAnotherAuthorizationStopsTheCall`, which was an expected failure before the fix.
