@@ -54,3 +54,6 @@ A model that tested the second version committed twelve more backups inside thei
 **Still open.** `dataset/shop.orders.backup_2024` counts as outside of `dataset/shop.orders`. The S3 attestor emits the same shape for two buckets, so the text cannot decide it.
 After a shared prefix, a host can also pass for a bucket: `s3:minio.example.com/orders` counts as outside of `s3:orders`. Each tester so far has found further notations.
 A complete fix needs attestors that state a store and a path as separate members. `TestDottedPartOfAPrefixedResourceIsInside` is expected to fail.
+
+**The last test.** A further model compared the versions on generated pairs of names. Of 24,380 backups inside their resources, the fifth attempt missed 10,970 and the present rule 2,436.
+Two kinds of pairs that the fifth refused now commit, which it showed on real processes: `s3://orders` with `https://storage.googleapis.com/orders/copy`, and `s3://minio:9000/orders` with `sftp://minio:8022/orders/copy`. Both reach one store through a second protocol. They are the price of V5-411.

@@ -11,3 +11,5 @@
 **Test.** `TestDelayedResultsDoNotCountAgainstConcurrentCalls` fails without it.
 
 **Cost.** `concurrent_calls` no longer bounds the pending results. Each needs a grant, so `calls_per_second` bounds their rate, and an outage of the log adds only those of the running calls.
+
+**A further cost,** found by a model that tested the fix. A kill loses every pending result, and `concurrent_calls` no longer bounds their number: 300 with a limit of 32 and a clock 15 s behind. Their retries are `unknown`, and none ran twice.

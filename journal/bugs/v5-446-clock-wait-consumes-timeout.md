@@ -13,3 +13,5 @@
 **Cost.** Against a cluster that is down, these calls fail up to `responsive_window_ms` later.
 
 **Rejected.** Signing before the wait has ended would reopen V5-141.
+
+**A repair.** A model that tested the fix raised `responsive_window_ms`, and ran `record` without cached epochs. The command added the value of genesis, and timed out. It now asks the validators for the latest epoch first. Only that model's script shows this; no test in Go does.

@@ -14,3 +14,5 @@
 
 **Cost.** A new gateway forwards no write until its search of seven days has ended, which needs the archive if those entries have left the hot window.
 `TestNewInstanceDoesNotNeedTheArchiveBeforeTheExecutionWindow` required the opposite, and now covers only older entries, as `TestNewInstanceDoesNotNeedTheArchiveBeforeTheRetryWindow`.
+
+That wait also applies to the calls of an observed domain.

@@ -37,7 +37,8 @@ The claim of a gateway's call needs no certificate. After --failed, the gateway 
 			if err := record.plan.loadPlan(command.Context()); err != nil {
 				return err
 			}
-			return record.cluster.CallCluster(command, func(_ context.Context, cluster *client.Client) error {
+			return record.cluster.CallCluster(command, func(surveyCtx context.Context, cluster *client.Client) error {
+				cluster.SurveyValidators(surveyCtx) // It fetches the latest epoch, whose responsive_window_ms bounds the wait.
 				ctx, cancel := context.WithTimeout(command.Context(), record.cluster.Timeout+cluster.GetMaxClockWait())
 				defer cancel()
 				return record.recordResult(ctx, app, cluster, arguments)
