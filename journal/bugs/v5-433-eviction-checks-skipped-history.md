@@ -23,7 +23,7 @@ A transfer under an earlier release left no record, so the limit of V5-430 on th
 
 ## Test
 
-`TestEvictionCandidateOmitsOnlyTheSealedHistoryThatWasSkipped` fails if the range is not omitted. On four processes, the validator's peak fell from 2.15 to 1.07 of its window, in one run each.
+`TestEvictionCandidateOmitsOnlyTheSealedHistoryThatWasSkipped` fails if the range is not omitted. On four processes, the validator's peak fell from 2.15 of its window to 1.07 and 1.11. The others can still exceed theirs, which is [V5-434](v5-434-slow-stores-delay-eviction.md).
 
 ## Cost
 
