@@ -23,6 +23,8 @@ Every group of fixes gave finds, and nearly every group had a regression. The re
 | A recovery trusts a file by its name | V5-7's first fix took an operator's copy `log.1` for the log |
 | A precise rule replaces a coarse one, and compares names in its own way | V4-36 missed Unicode forms. V5-200 went through three patterns, each with other gaps |
 | A way out of a stall deletes data on the strength of an earlier check | The first two fixes of a full disk lost entries (V5-380, V5-381), and were removed |
+| A check has a second, cheaper path for emergencies | V5-430's reads from peers accepted objects that were known to be corrupt (V5-432) |
+| A refusal that is relaxed for a valid setup also passes its misspelling | V5-485 |
 | A wait that protects data has no bound, and its bound has no exception | P1 gave V5-370, whose repair gave V5-412 |
 
 The authors' own scripts and controls passed in each of these cases. So a fix that no second model has attacked should count as untested.
