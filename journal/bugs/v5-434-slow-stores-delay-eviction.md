@@ -1,6 +1,6 @@
 # V5-434: with slow object stores, the files exceed 9/8 of a small hot window
 
-Found while the case of [V5-433](v5-433-eviction-checks-skipped-history.md) was repeated. Open, and no fix was attempted.
+Found while the case of [V5-433](v5-433-eviction-checks-skipped-history.md) was repeated. Open.
 
 ## How it showed
 
@@ -8,6 +8,12 @@ Four validators had windows of 20 MiB and segments of 64 KiB, and each request t
 The files of the other three peaked at up to 1.61, 1.12 and 1.57 of the window in three runs, of which the first preceded the fix of V5-433. Of 65 proposals, 54, 40 and 50 committed within 10 s.
 A build from before [V5-430](v5-430-eviction-trusts-unread-objects.md), which ran beside the third, peaked at 1.02 and committed all 65. The machine was overloaded in all runs.
 
-## Probable cause
+## Cause
 
-The check of V5-430 reads four trailers at a time, and a validator follows the log while its eviction awaits them. That is not confirmed. The check stays, because it prevents a loss of data.
+The check of V5-430 starts when a partition is due, reads four trailers at a time, and releases nothing until it has read them all. The validator follows the log meanwhile, so the next check covers more partitions.
+On four processes, consecutive checks of 27, 52 and 84 segments took 1.5, 9.7 and 7.8 s. With a fast store, one of about 30 segments took 0.1 s.
+
+## Test
+
+`TestSlowObjectStoresKeepTheUsageWithinTheHotWindow` is expected to fail. In virtual time, with requests of 1 s and a window that holds 6.4 s of writes, the usage peaks at 1.30 of the window.
+It peaks at 0.95 with instant requests or without the check, and at 1.01 if the check reads all its trailers at once.

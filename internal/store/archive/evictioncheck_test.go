@@ -1,13 +1,16 @@
 package archive
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // newEvictionCluster returns a cluster whose validators have exchanged their reports, have evicted nothing, and do not scrub.
@@ -180,4 +183,39 @@ func TestEvictionCheckIsRepeatedWhileNoSnapshotIsSaved(t *testing.T) {
 	if evictedCount := v.runWithSnapshots(time.Second, v.cluster.nodes); evictedCount != 0 {
 		t.Errorf("%d validators have evicted after a check from before the loss, expected 0", evictedCount)
 	}
+}
+
+// checkUsageUnderWrites returns an error if validator 0 exceeds 9/8 of its hot window, whose partitions have about ten segments each.
+// It stores 1/32 of the window per maintenance interval even if that is full, as it does while its peers admit proposals.
+func checkUsageUnderWrites(t *testing.T, bucketLatency time.Duration) error {
+	c := newCluster(t, clusterOptions{
+		workloadShape: workloadShape{validatorCount: 4, attemptsPerBlock: 5, evidenceBytes: 300, hasRationales: true},
+		runningCount:  4, segmentBytes: 4 << 10, snapshotInterval: 1, hotBytes: smallHotBytes,
+	})
+	c.appendBlocks(76, 10)
+	v, store := newVirtualCluster(c), c.nodes[0].store
+	v.advanceFor(30 * time.Second)
+	v.bucketLatency = bucketLatency
+	var peakBytes uint64
+	for writeIndex := range byte(24) {
+		root := signing.Digest{writeIndex}
+		store.AppendShard(&pb.Shard{ShardRoot: root[:], Data: make([]byte, smallHotBytes/32)})
+		peakBytes = max(peakBytes, store.GetWindowUsage().UsedBytes)
+		v.runWithSnapshots(maintenanceInterval, c.nodes[:1])
+	}
+	v.runWithSnapshots(5*time.Second, c.nodes[:1])
+	if usage := store.GetWindowUsage(); usage.UsedBytes > smallHotBytes {
+		t.Fatalf("the usage is %+v after the writes, expected UsedBytes within the hot window", usage)
+	}
+	if peakBytes > smallHotBytes*9/8 {
+		return fmt.Errorf("the peak of UsedBytes is %d, expected at most 9/8 of the hot window of %d bytes", peakBytes, smallHotBytes)
+	}
+	return nil
+}
+
+// V5-434. The time for one read suffices, so the slow case passes if the check reads all its trailers at once.
+func TestSlowObjectStoresKeepTheUsageWithinTheHotWindow(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkUsageUnderWrites(t, 0))
+	knownbug.ExpectFailure(t, "V5-434", checkUsageUnderWrites(t, time.Second), "expected at most 9/8 of the hot window")
 }

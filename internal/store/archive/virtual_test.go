@@ -32,8 +32,10 @@ type virtualCluster struct {
 	silentPeers validatorset.Set
 	// decodeTime is the duration of each job in runloop.PoolEvidence.
 	decodeTime time.Duration
-	now        time.Duration
-	timers     []virtualTimer
+	// bucketLatency is the duration of each job in runloop.PoolArchive, of which any number run at a time.
+	bucketLatency time.Duration
+	now           time.Duration
+	timers        []virtualTimer
 }
 
 type virtualTimer struct {
@@ -143,8 +145,11 @@ func (v *virtualCluster) RunAfter(delay time.Duration, callback func()) {
 
 func (v *virtualCluster) RunJob(pool runloop.Pool, work, done func()) {
 	var duration time.Duration
-	if pool == runloop.PoolEvidence {
+	switch pool {
+	case runloop.PoolEvidence:
 		duration = v.decodeTime
+	case runloop.PoolArchive:
+		duration = v.bucketLatency
 	}
 	v.RunAfter(duration, func() {
 		work()
