@@ -194,6 +194,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-432](v5-432-peers-confirm-corrupt-objects.md) | Closed | peers confirmed objects that they knew to be corrupt, and eviction deleted the last copy |
 | [V5-433](v5-433-eviction-checks-skipped-history.md) | Closed | after a state transfer, eviction awaited reads of history that the validator never had |
 | [V5-434](v5-434-slow-stores-delay-eviction.md) | Open | with slow object stores, the files exceed 9/8 of a small hot window |
+| [V5-435](v5-435-stopped-validator-delays-rebuild.md) | Open | one stopped validator delays the rebuild from the hot windows |
 | [V5-382](v5-382-backlog-excludes-other-clients.md) | Closed | one client's backlog excluded the other clients of its domain |
 | [V5-114](v5-114-overload-of-links.md) | Open | an overload of the links stopped all commits |
 | [V5-115](v5-115-unsealed-entries-never-arrive.md) | Closed | a returning validator never got the unsealed entries |

@@ -2,12 +2,15 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/repair"
@@ -216,4 +219,38 @@ func TestSealingPassesABundleOnlyOnceItsLossIsConfirmed(t *testing.T) {
 	}
 	checkLostEvidence(t, v.services[0], nil)
 	checkLostEvidence(t, v.services[1], &pb.IndexRange{First: 3, End: 4})
+}
+
+// measureRebuild erases the object stores of four of five validators, so that t objects of each segment remain.
+// It returns the time until validators 1 to 3 have rebuilt theirs. isPeerStopped stops validator 4 first.
+func measureRebuild(t *testing.T, isPeerStopped bool) time.Duration {
+	v := newDispersedCluster(t, 5)
+	originals := v.cluster.readShardObjects()[1:4]
+	if isPeerStopped {
+		v.silentPeers.Add(4)
+		v.services = v.services[:4]
+		for _, service := range v.services {
+			service.HandleDisconnect(4)
+		}
+	}
+	for _, n := range v.cluster.nodes[1:] {
+		n.eraseBucket()
+	}
+	erasedAt := v.now
+	for !slices.EqualFunc(v.cluster.readShardObjects()[1:4], originals, maps.Equal) {
+		if v.advanceFor(time.Second); v.now > erasedAt+10*time.Minute {
+			t.Fatalf("the objects are not rebuilt after %v with isPeerStopped = %t", v.now-erasedAt, isPeerStopped)
+		}
+	}
+	return v.now - erasedAt
+}
+
+// V5-435.
+func TestStoppedValidatorDelaysARebuildByAtMostOneTimeout(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if baseline, actual := measureRebuild(t, false), measureRebuild(t, true); actual > baseline+read.FetchTimeout {
+		violation = fmt.Errorf("the rebuild takes %v with a stopped validator and %v without, expected a delay of at most %v", actual, baseline, read.FetchTimeout)
+	}
+	knownbug.ExpectFailure(t, "V5-435", violation, "with a stopped validator")
 }
