@@ -19,9 +19,11 @@ type selectorKind int
 
 const (
 	noSelector selectorKind = iota
+	// templateSelector is an argument of templatestring. The call of another template is no secret for it (V5-453).
+	templateSelector
 	// structureSelector is a plain reference in can or try. It fails if a member or an element is absent.
 	structureSelector
-	// valueSelector is an index, an argument of templatestring, or any other argument of can or try.
+	// valueSelector is an index, or any other argument of can or try.
 	valueSelector
 )
 
@@ -68,7 +70,7 @@ func listNativeSelectors(root hclsyntax.Expression) (selectors []selector) {
 					kind = structureSelector
 				}
 				if name == "templatestring" { // The template can use each variable as an index.
-					selectors = append(selectors, selector{argument, valueSelector})
+					selectors = append(selectors, selector{argument, templateSelector})
 				}
 				if name == "can" || name == "try" && index < len(node.Args)-1 {
 					selectors = append(selectors, selector{argument, kind})
@@ -89,8 +91,11 @@ func listNativeSelectors(root hclsyntax.Expression) (selectors []selector) {
 func addIteratedSelectors(references []sourceReference) []sourceReference {
 	kinds, readers, isNested := map[string]selectorKind{}, map[string][]sourceReference{}, map[string]bool{}
 	for _, r := range references {
-		if r.selector != noSelector && strings.HasSuffix(r.target, ".value") {
-			kinds[r.argument], readers[r.argument] = max(kinds[r.argument], r.selector), append(readers[r.argument], r)
+		if strings.HasSuffix(r.target, ".value") {
+			readers[r.argument] = append(readers[r.argument], r) // merge or a template can drop the mark of a member outside the selector.
+			if r.selector != noSelector {
+				kinds[r.argument] = max(kinds[r.argument], r.selector)
+			}
 		}
 		isNested[r.argument] = isNested[r.argument] || r.innerArgument != r.argument
 	}
@@ -101,6 +106,15 @@ func addIteratedSelectors(references []sourceReference) []sourceReference {
 				r.argument, r.memberPath, r.selector = argument, nil, kinds[argument]
 				r.isWholeArgument = r.isWholeArgument && !isNested[argument] // An inner iterator has another path.
 				added = append(added, narrowCollection(r, readers[argument])...)
+			}
+		}
+	}
+	for _, argument := range slices.Sorted(maps.Keys(readers)) {
+		merged := slices.DeleteFunc(slices.Clone(readers[argument]), func(r sourceReference) bool { return !r.isMerged })
+		for _, r := range references {
+			if len(merged) > 0 && r.innerArgument == "for_each" && (r.argument == argument || r.argument == "for_each") {
+				r.argument, r.memberPath, r.isMerged, r.isWholeArgument = argument, nil, true, r.isWholeArgument && !isNested[argument]
+				added = append(added, narrowCollection(r, merged)...)
 			}
 		}
 	}
@@ -231,6 +245,13 @@ func (p *planMapper) isKnownSecret(r sourceReference) bool {
 	return r.declaration != "templatefile()" && r.declaration != "templatestring()" && p.isSensitiveOperand(r)
 }
 
+// isSecretCondition is isKnownSecret, except for a reference to all instances of a resource, as in length(aws_db_instance.a).
+func (p *planMapper) isSecretCondition(r sourceReference) bool {
+	_, hasInstances := p.declarations.references[r.target+instancesSuffix]
+	readsAllInstances := hasInstances && r.attribute == "" && !r.hasConstantIndex && !r.isMarked && p.declarations.resources[r.target] != nil
+	return !readsAllInstances && p.isKnownSecret(r)
+}
+
 // findSensitiveSelector returns a sensitive value that is in a selector to which one of pending leads.
 func (p *planMapper) findSensitiveSelector(pending []sourceReference) (origin sourceReference, isFound bool) {
 	isVisited := map[string]bool{}
@@ -244,7 +265,7 @@ func (p *planMapper) findSensitiveSelector(pending []sourceReference) (origin so
 			if key := r.target + instancesSuffix; len(countInputs) > 0 && !isVisited[key] {
 				isVisited[key], inputs = true, append(inputs, countInputs...)
 			}
-			if origin, isSensitive = p.getStructureGraph().findReference(slices.Concat(countInputs, p.listNullConditions(r)), p.isKnownSecret); isSensitive {
+			if origin, isSensitive = p.getStructureGraph().findReference(slices.Concat(countInputs, p.listNullConditions(r)), p.isSecretCondition); isSensitive {
 				return true
 			}
 			switch r.selector {
@@ -252,6 +273,8 @@ func (p *planMapper) findSensitiveSelector(pending []sourceReference) (origin so
 				origin, isSensitive = p.getLoggedGraph().findReference([]sourceReference{r}, p.isSensitiveOperand)
 			case structureSelector:
 				origin, isSensitive = p.getStructureGraph().findReference([]sourceReference{r}, p.isSensitiveOperand)
+			case templateSelector:
+				origin, isSensitive = p.getLoggedGraph().findReference([]sourceReference{r}, p.isKnownSecret)
 			case noSelector:
 			}
 			return isSensitive

@@ -259,3 +259,27 @@ func TestSelectorOnAChainedResourceReadsOnlyItsAttribute(t *testing.T) {
 		checkSensitiveError(t, err, isRefused, attribute)
 	}
 }
+
+// V5-458.
+func TestSensitiveConditionThatReachesMergeThroughAnIteratorIsASelector(t *testing.T) {
+	checkTopicNames(t, `locals {
+			optional = { web = { name = "web", overrides = var.a == "tenant-alpha" ? { name = "alpha" } : null } }
+			public   = { web = { name = "web", overrides = var.public ? { name = "alpha" } : null } }
+		}`, map[string]bool{
+		"merge({ name = try(each.value.name, each.key) }, each.value.overrides).name\nfor_each = local.optional": true,
+		"merge({ name = each.value.name }, each.value.overrides).name\nfor_each = local.optional":                true,
+		"merge({ name = try(each.value.name, each.key) }, each.value.overrides).name\nfor_each = local.public":   false,
+	})
+}
+
+// V5-459.
+func TestTemplateCallAndNumberOfInstancesAreNoSecrets(t *testing.T) {
+	checkTopicNames(t, `locals { prefix = templatestring(local.template, { key = "prod" }) }
+		resource "aws_db_instance" "a" {
+			count    = 1
+			password = var.a
+		}
+		resource "aws_sqs_queue" "counted" { count = length(aws_db_instance.a) }`, map[string]bool{
+		"templatestring(local.template, { key = local.prefix })": false, "length(aws_sqs_queue.counted)": false,
+	})
+}

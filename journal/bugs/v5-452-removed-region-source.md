@@ -11,3 +11,5 @@ Found by a model that tested the fixes of [V5-420](v5-420-template-fails-on-secr
 **Test.** `TestOldNameFromAnAbsentLocationSourceIsLoggedOnlyIfTheLocationIsPublic`. One row of `TestOldIdentifierIsNotLoggedIfItsDependencyHasLeftThePlan` required the leak; it now requires a digest, and a new row for `aws_partition` requires the name. With OpenTofu, the case is now an error for both secrets.
 
 **Cost.** The deletion of a data store or a `for_each` instance together with such a data source needs `declog_public`, also without any secret, as for other data sources.
+
+A model that tested the fix met this cost in an ordinary plan: the removal of a module with `data "aws_region"` and a log group.

@@ -10,3 +10,5 @@ Both passed before those fixes.
 | The removal of a `for_each` instance that refers to an `aws_ssm_parameter` with `count = 0` | An earlier targeted run has disabled the data source, after it had returned a secret ([V5-421](v5-421-data-source-without-values.md)) |
 
 Passing either would reopen that leak, so both stay. The expected failures are `TestRegionFromATemplateWithoutASecretIsNotRefused` and `TestRemoteStateThatNeverHadAnInstanceIsNoSecret`.
+
+A model that tested the fixes found a further case. A provider's `role_arn` from a template fails each new resource that reads the caller's identity.

@@ -9,3 +9,5 @@ Found by a model that tested the fixes of [V5-420](v5-420-template-fails-on-secr
 **Why it stays.** A path could continue through a plain reference, with a bound for cyclic input. A `for` expression needs an evaluation of its structure. Neither was tried.
 
 The expected failure is `TestSiblingOfAMemberIsNotReadThroughASecondReference`.
+
+A model that tested the fixes found a further case: a module's `count = var.db.enabled ? 1 : 0`, if `db` also has a password.
