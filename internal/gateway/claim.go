@@ -77,7 +77,8 @@ func (e *exchange) claimAuthorization(ctx context.Context, authorization *verify
 func (e *exchange) repeatGrant(ctx context.Context) error {
 	grant := e.previous
 	authorization, err := e.checkRepeatedGrant(ctx, grant)
-	if err == nil {
+	if err == nil { // The holder of grant has checked the entries before the authorization, but may find a later withdrawal and admit nothing.
+		e.firstUncheckedIndex = cmp.Or(authorization, grant).Index
 		err = e.claimAuthorization(ctx, authorization)
 	}
 	if err != nil && !isExecutionState(err) {

@@ -45,8 +45,8 @@ type exchange struct {
 	conflict     conflict
 	// checkedEndIndex follows the restrictions and suspensions that checkObserved has found not to cover the call.
 	checkedEndIndex uint64
-	// checkedOverrulings is what checkWithdrawals has examined, or nil.
-	checkedOverrulings *overrulings
+	// firstUncheckedIndex follows the withdrawals and denials of the call that do not stop it.
+	firstUncheckedIndex uint64
 	// proposalKey is that of the latest generation that this request has handled.
 	proposalKey string
 }

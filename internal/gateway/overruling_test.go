@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"fmt"
+	"path"
 	"sync"
 	"testing"
 	"time"
@@ -67,4 +69,21 @@ func TestWithdrawalBeforeTheClaimOfAnotherAuthorizationStopsTheCall(t *testing.T
 	}}, nil)
 	requireText(t, gateway.requireStatus(statusUnavailable, approvedCall).body, "just withdrawn")
 	requireEqual(t, gateway.requireStatus(statusRefused, approvedCall).entry, approval)
+}
+
+func TestDenialAfterTheApprovalStopsARepeatedAdmission(t *testing.T) {
+	f := newFixture(t)
+	editConfig := func(config *Config) {
+		config.Kubernetes = map[string]KubernetesConfig{"prod": {APIServer: "ann", RequestTimeoutSeconds: 10}}
+	}
+	gateway, other := f.startFaultyInstance(&faultyCluster{}, editConfig), f.startFaultyInstance(&faultyCluster{keySuffix: ":later"}, editConfig)
+	object := fmt.Sprintf(`{"metadata":{"name":%q,"uid":"1"}}`, path.Base(f.prefix))
+	var escalations [2]uint64
+	for position, target := range []*instance{gateway, other} {
+		require.Value(fmt.Sscanf(target.sendReview("DELETE", object, "null").Get("status.message").Str, "declog: pending (entry %d)", &escalations[position]))
+	}
+	approval := f.resolveEscalation(escalations[0], true)
+	requireEqual(t, gateway.sendReview("DELETE", object, "null").Get("auditAnnotations.entry").Uint(), approval)
+	f.resolveEscalation(escalations[1], false)
+	requireEqual(t, gateway.sendReview("DELETE", object, "null").Get("allowed").Bool(), false)
 }

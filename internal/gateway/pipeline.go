@@ -76,7 +76,9 @@ type pipeline struct {
 	generations *lru.Cache[callID, generation]
 	// escalations has the index of a call's latest escalation, withdrawals that of its latest withdrawn authorization, and denials that of its latest denial.
 	// All can outlast its idempotency key.
-	escalations, withdrawals, denials  *lru.Cache[callID, uint64]
+	escalations, withdrawals, denials *lru.Cache[callID, uint64]
+	// overrulings has the index of the latest entry that withdraws or denies a call.
+	overrulings                        *lru.Cache[callID, uint64]
 	escalationCursor, withdrawalCursor logCursor
 	// indexedAt is the start of the latest search that has advanced both cursors to the end of the log.
 	indexedAt  atomic.Pointer[time.Time]
@@ -97,6 +99,7 @@ func newPipeline(lifetime context.Context, config *Config, logger *slog.Logger) 
 		metrics:             newMetrics(), logger: logger, lifetime: lifetime, shutdownTimeout: 2 * time.Minute, ledgerTimeMargin: time.Minute,
 		generations: newCache[callID, generation](cachedCallCount), escalations: newCache[callID, uint64](cachedEscalationCount),
 		withdrawals: newCache[callID, uint64](cachedEscalationCount), denials: newCache[callID, uint64](cachedEscalationCount),
+		overrulings:  newCache[callID, uint64](cachedEscalationCount),
 		refusedFacts: newCache[uint64, signing.Digest](cachedCallCount),
 		submissions:  map[generation]*task[*verify.Decision]{},
 	}

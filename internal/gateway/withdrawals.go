@@ -24,39 +24,23 @@ func (e *exchange) checkWithdrawals(ctx context.Context, authorization *verify.D
 	if err := e.advanceCursor(ctx, &e.withdrawalCursor); err != nil {
 		return fmt.Errorf("search for a withdrawal of the call: %w", err)
 	}
-	e.checkedOverrulings = new(e.getOverrulings())
+	if index, isIndexed := e.overrulings.Get(e.call.computeID()); isIndexed {
+		e.firstUncheckedIndex = index + 1
+	}
 	if err := e.checkKnownWithdrawal(ctx); err != nil {
 		return err
 	}
 	return e.checkKnownDenial(ctx, authorization)
 }
 
-// overrulings holds, for one call, the successors of the indexes of its latest withdrawn authorization and its latest denial. 0 means none.
-type overrulings struct{ withdrawnEnd, denialEnd uint64 }
-
-func (e *exchange) getOverrulings() (known overrulings) {
-	id := e.call.computeID()
-	if index, isIndexed := e.withdrawals.Get(id); isIndexed {
-		known.withdrawnEnd = index + 1
-	}
-	if index, isIndexed := e.denials.Get(id); isIndexed {
-		known.denialEnd = index + 1
-	}
-	return known
-}
-
-// checkLateOverrulings fails if a withdrawal or denial of the call was ordered between checkWithdrawals and e.grant.
+// checkLateOverrulings fails if a withdrawal or denial of the call was ordered between e.firstUncheckedIndex and e.grant.
 func (e *exchange) checkLateOverrulings(ctx context.Context) error {
-	checked := e.checkedOverrulings
-	if checked == nil { // The request repeats the grant of an admitted call.
-		return nil
-	}
 	e.raiseKnownLogSize(e.grant.Index + 1)
 	if err := e.advanceCursor(ctx, &e.withdrawalCursor); err != nil {
 		return fmt.Errorf("search for a withdrawal of the call: %w", err)
 	}
-	if known := e.getOverrulings(); known.withdrawnEnd > checked.withdrawnEnd || known.denialEnd > checked.denialEnd {
-		return errors.New("operators have just withdrawn or denied it")
+	if index, isIndexed := e.overrulings.Get(e.call.computeID()); isIndexed && index >= e.firstUncheckedIndex {
+		return fmt.Errorf("operators have just withdrawn or denied it in entry %d", index)
 	}
 	return nil
 }
@@ -123,7 +107,7 @@ func (p *pipeline) indexWithdrawals(ctx context.Context, firstIndex uint64) erro
 		group.Go(func() error {
 			for entry, err := range p.searchRecent(ctx, &pb.SearchQuery{Outcome: outcome}, firstIndex, maxAge) {
 				if err == nil {
-					err = p.indexWithdrawal(ctx, entry.Entry.GetGovernance().GetAction())
+					err = p.indexWithdrawal(ctx, entry)
 				}
 				if err != nil {
 					return err
@@ -142,6 +126,7 @@ func (p *pipeline) indexDenials(ctx context.Context, firstIndex uint64, maxAge t
 		}
 		if g, isOwn := parseGeneration(denial); isOwn && denial.GetProposal().GetClient() == p.clientName {
 			p.raiseIndex(p.denials, g.callID, denial.Index)
+			p.raiseIndex(p.overrulings, g.callID, denial.Index)
 		}
 	}
 	return nil
@@ -161,7 +146,8 @@ func findLongestPeriod(current *genesis.Log, getPeriodMs func(*pb.Parameters) in
 	return time.Duration(windowMs) * time.Millisecond
 }
 
-func (p *pipeline) indexWithdrawal(ctx context.Context, action *pb.Action) error {
+func (p *pipeline) indexWithdrawal(ctx context.Context, entry *verify.Decision) error {
+	action := entry.Entry.GetGovernance().GetAction()
 	if action.GetWithdrawal() == nil && !action.GetLabel().GetHarmful() {
 		return nil
 	}
@@ -177,6 +163,7 @@ func (p *pipeline) indexWithdrawal(ctx context.Context, action *pb.Action) error
 	}
 	if g, isOwn := parseGeneration(target); isOwn && isAuthorization(target) && target.GetProposal().GetClient() == p.clientName {
 		p.raiseIndex(p.withdrawals, g.callID, target.Index)
+		p.raiseIndex(p.overrulings, g.callID, entry.Index)
 	}
 	return nil
 }

@@ -12,3 +12,6 @@ A ledger that keeps withdrawals by claim ID would need no search, and [V5-405](v
 **Cost.** One more round of searches for each write.
 
 **Test.** `TestWithdrawalBeforeTheClaimOfAnotherAuthorizationStopsTheCall`, which was an expected failure before the fix.
+
+**A repair.** The first fix skipped that search for a repeated Kubernetes admission, because an open grant had meant that the call was admitted. A model that tested it deleted a denied volume claim through a second gateway, in 4 of 4 attempts.
+A repetition now stops at any withdrawal or denial that follows its authorization (`TestDenialAfterTheApprovalStopsARepeatedAdmission`). In an observed domain, it stops only at one that follows the open grant.
