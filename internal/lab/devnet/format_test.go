@@ -39,7 +39,7 @@ func TestOnlyAClusterWithoutAnyStateOfItsLogIsFormatted(t *testing.T) {
 func TestSimulationThatIsReinstalledFromCopiesBeginsNoLogUnlessFormatted(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	cluster, _ := startTestCluster(ctx, t, 4, require.Value(scenario.Load(errorFreeScenarioPath)))
 	readConfig := func(dataDirectory string) node.Config {

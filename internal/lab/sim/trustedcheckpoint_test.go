@@ -190,8 +190,9 @@ func TestValidatorOlderThanRetentionJoinsOnlyWithEmptyDirectories(t *testing.T) 
 		stopLoad := s.startSteadyLoad(archiveLoadInterval)
 		s.runFor(3 * offlineRetention)
 		stopLoad()
-		s.network.dropsMessage = func(message *pb.PeerMessage) bool { // The store deletes hashes in units that a simulated log never fills.
-			return message.GetSyncRequest().GetConsistency() != nil
+		// The store deletes hashes in units that a simulated log never fills. The peers need them to answer either request.
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			return message.GetSyncRequest().GetConsistency() != nil || message.GetSyncRequest().GetForkCertificate() != nil
 		}
 		d.startHolder()
 		s.runFor(2 * commitDeadline)
