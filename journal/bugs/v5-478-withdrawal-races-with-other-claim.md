@@ -15,3 +15,6 @@ A ledger that keeps withdrawals by claim ID would need no search, and [V5-405](v
 
 **A repair.** The first fix skipped that search for a repeated Kubernetes admission, because an open grant had meant that the call was admitted. A model that tested it deleted a denied volume claim through a second gateway, in 4 of 4 attempts.
 A repetition now stops at any withdrawal or denial that follows its authorization (`TestDenialAfterTheApprovalStopsARepeatedAdmission`). In an observed domain, it stops only at one that follows the open grant.
+
+**Measured** by that model, with 30 sequential HTTP writes, three alternating runs and shared CPUs. The p50 rose from 309, 304 and 275 ms to 454 ms each time. In an observed domain, with V5-477, it rose from 251, 265 and 250 ms to 539, 559 and 556 ms.
+Calling `checkWithdrawals` for the repetition was tried, and added queries in a loop.
