@@ -48,3 +48,6 @@ The two tests above now also cover the eviction limit and a missing object store
 
 A validator evicts nothing while it catches up, or while too little is archived. If it uses up the reserve in that time, it stays down until the operator frees space, because the other ingresses keep sending it shards.
 `scale/small-disk-fills-while-nothing-is-sealed` is the expected failure, with an outage of all object stores. A quota that `statfs` does not report starts no early eviction.
+
+A model that tested the third fix found no loss, with lost, corrupt and read-only stores, kills and a shrink. With all four disks full, lost objects, a reserve of 2 MiB and 100 proposals/s, the log stalled in 4 of 4 runs, as it did before the fix without that load.
+Each time, freeing the space restored it, and `audit` passed.
