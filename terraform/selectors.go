@@ -92,7 +92,7 @@ func addIteratedSelectors(references []sourceReference) []sourceReference {
 	kinds, readers, isNested := map[string]selectorKind{}, map[string][]sourceReference{}, map[string]bool{}
 	for _, r := range references {
 		if strings.HasSuffix(r.target, ".value") {
-			readers[r.argument] = append(readers[r.argument], r) // merge or a template can drop the mark of a member outside the selector.
+			readers[r.argument] = append(readers[r.argument], r)
 			if r.selector != noSelector {
 				kinds[r.argument] = max(kinds[r.argument], r.selector)
 			}
@@ -101,11 +101,12 @@ func addIteratedSelectors(references []sourceReference) []sourceReference {
 	}
 	var added []sourceReference
 	for _, argument := range slices.Sorted(maps.Keys(kinds)) {
+		selecting := slices.DeleteFunc(slices.Clone(readers[argument]), func(r sourceReference) bool { return r.selector == noSelector })
 		for _, r := range references {
 			if r.innerArgument == "for_each" && (r.argument == argument || r.argument == "for_each") {
 				r.argument, r.memberPath, r.selector = argument, nil, kinds[argument]
 				r.isWholeArgument = r.isWholeArgument && !isNested[argument] // An inner iterator has another path.
-				added = append(added, narrowCollection(r, readers[argument])...)
+				added = append(added, narrowCollection(r, selecting)...)
 			}
 		}
 	}
@@ -245,13 +246,6 @@ func (p *planMapper) isKnownSecret(r sourceReference) bool {
 	return r.declaration != "templatefile()" && r.declaration != "templatestring()" && p.isSensitiveOperand(r)
 }
 
-// isSecretCondition is isKnownSecret, except for a reference to all instances of a resource, as in length(aws_db_instance.a).
-func (p *planMapper) isSecretCondition(r sourceReference) bool {
-	_, hasInstances := p.declarations.references[r.target+instancesSuffix]
-	readsAllInstances := hasInstances && r.attribute == "" && !r.hasConstantIndex && !r.isMarked && p.declarations.resources[r.target] != nil
-	return !readsAllInstances && p.isKnownSecret(r)
-}
-
 // findSensitiveSelector returns a sensitive value that is in a selector to which one of pending leads.
 func (p *planMapper) findSensitiveSelector(pending []sourceReference) (origin sourceReference, isFound bool) {
 	isVisited := map[string]bool{}
@@ -265,7 +259,7 @@ func (p *planMapper) findSensitiveSelector(pending []sourceReference) (origin so
 			if key := r.target + instancesSuffix; len(countInputs) > 0 && !isVisited[key] {
 				isVisited[key], inputs = true, append(inputs, countInputs...)
 			}
-			if origin, isSensitive = p.getStructureGraph().findReference(slices.Concat(countInputs, p.listNullConditions(r)), p.isSecretCondition); isSensitive {
+			if origin, isSensitive = p.getStructureGraph().findReference(slices.Concat(countInputs, p.listNullConditions(r)), p.isKnownSecret); isSensitive {
 				return true
 			}
 			switch r.selector {

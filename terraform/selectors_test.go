@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
@@ -273,13 +274,27 @@ func TestSensitiveConditionThatReachesMergeThroughAnIteratorIsASelector(t *testi
 }
 
 // V5-459.
-func TestTemplateCallAndNumberOfInstancesAreNoSecrets(t *testing.T) {
-	checkTopicNames(t, `locals { prefix = templatestring(local.template, { key = "prod" }) }
-		resource "aws_db_instance" "a" {
-			count    = 1
-			password = var.a
-		}
-		resource "aws_sqs_queue" "counted" { count = length(aws_db_instance.a) }`, map[string]bool{
-		"templatestring(local.template, { key = local.prefix })": false, "length(aws_sqs_queue.counted)": false,
+func TestTemplateOutsideASelectorIsNoSecret(t *testing.T) {
+	checkTopicNames(t, `locals {
+			prefix = templatestring(local.template, { key = "prod" })
+			items  = { web = { name = templatefile("a", {}) } }
+		}`, map[string]bool{
+		"templatestring(local.template, { key = local.prefix })":               false,
+		"try(each.value.custom_name, each.value.name)\nfor_each = local.items": false,
 	})
+}
+
+// V5-459.
+func TestCountFromAllInstancesOfAResourceIsASelectorOnlyIfItReadsASecret(t *testing.T) {
+	text := addMembers(formatCreation("aws_sns_topic", `"name":"web"`, ""), `"prior_state":{"values":{"root_module":{"resources":[
+		{"address":"aws_db_instance.a[0]","mode":"managed","type":"aws_db_instance","provider_name":"registry.terraform.io/hashicorp/aws",
+		"values":{"identifier":"web","password":"k7qz2m9xw4vb"},"sensitive_values":{"password":true}}]}}}`)
+	mapPlan := func(count string) error {
+		_, err := readSavedPlan(t, text, `resource "aws_db_instance" "a" { count = 1 }
+			resource "aws_sqs_queue" "counted" { count = `+count+` }
+			resource "aws_sns_topic" "a" { name = length(aws_sqs_queue.counted) }`).ListChanges(nil)
+		return err
+	}
+	checkSensitiveError(t, mapPlan(`one(aws_db_instance.a).password == "a" ? 1 : 0`), true, "a count from the password")
+	knownbug.ExpectFailure(t, "V5-459", mapPlan("length(aws_db_instance.a)"), "sensitive")
 }

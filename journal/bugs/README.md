@@ -382,7 +382,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-456](v5-456-refusals-without-a-secret.md) | Open | a region from a template, or a disabled parameter, fails a plan without a secret |
 | [V5-457](v5-457-sibling-behind-second-reference.md) | Open | `try` on a member fails a plan if a second reference leads to a secret sibling |
 | [V5-458](v5-458-null-through-iterator.md) | Closed | a secret selected a logged name through `each.value` and `merge` |
-| [V5-459](v5-459-template-and-count-refused.md) | Closed | the fix of V5-451 refused templates and counts that reveal no secret |
+| [V5-459](v5-459-template-and-count-refused.md) | Open | the fix of V5-451 refuses a count that reveals no secret |
 | [V5-482](v5-482-backup-unreadable-after-rotation.md) | Closed | after a key rotation, commands failed on an earlier read-only backup |
 | [V5-483](v5-483-no-anchor-before-first-seal.md) | Closed | a backup served an item that was redacted before the first seal |
 | [V5-484](v5-484-export-stops-at-later-redaction.md) | Closed | the export of a backup stopped at a later redaction |

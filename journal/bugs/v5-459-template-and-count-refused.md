@@ -1,13 +1,13 @@
-# V5-459: the fix of V5-451 refused templates and counts that reveal no secret
+# V5-459: the fix of V5-451 refuses a count that reveals no secret (open)
 
-Found by a model that tested that fix. It also wrote the repair, which no further model has tested.
+Found by a model that tested that fix.
 
-**Symptom.** A plan failed if an argument of `templatestring` led to another template call, or if a block had `count = length(aws_db_instance.d)` and that database a password.
+**Symptom.** A plan failed if an argument of `templatestring` led to another template call. It still fails if a listed argument reads a block with `count = length(aws_db_instance.d)`, and that database has a password.
 
 **Cause.** Both selectors took any template, and any resource with a sensitive attribute, for a secret.
 
-**Fix.** Only a known secret counts for the first, and a reference to all instances of a resource does not count for the second.
+**Fix, in part.** Only a known secret counts for `templatestring`. By reading, a template's own secret is then untraced (V5-453).
 
-**Test.** `TestTemplateCallAndNumberOfInstancesAreNoSecrets`.
+**A failed attempt.** A reference to all instances of a resource did not count as a secret. A further model then logged a name that `one(aws_ssm_parameter.p).value == "dev"` had selected, so that was undone.
 
-**Cost.** By reading, two cases are untraced again, as before V5-451: a template's own secret (V5-453), and a count from a `for` filter on a sensitive attribute (V5-454).
+**Tests.** `TestTemplateOutsideASelectorIsNoSecret`, and `TestCountFromAllInstancesOfAResourceIsASelectorOnlyIfItReadsASecret`, which ends in the expected failure.

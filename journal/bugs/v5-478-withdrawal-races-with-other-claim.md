@@ -18,3 +18,5 @@ A repetition now stops at any withdrawal or denial that follows its authorizatio
 
 **Measured** by that model, with 30 sequential HTTP writes, three alternating runs and shared CPUs. The p50 rose from 309, 304 and 275 ms to 454 ms each time. In an observed domain, with V5-477, it rose from 251, 265 and 250 ms to 539, 559 and 556 ms.
 Calling `checkWithdrawals` for the repetition was tried, and added queries in a loop.
+
+The mutant without the first search no longer forwards the call, because the second stops it. Its test still fails, on the status, and a new mutant removes the second search.

@@ -43,4 +43,4 @@ The authors' own scripts and controls passed in each of these cases. So a fix th
 
 ## Adapted scripts
 
-Some right fixes refuse the setup of a reproduction script, such as a standing approval without identities. [One patch](../measurements/reproductions-0.5.patch) has all differences from the scripts as they were written for release 0.4.
+Some right fixes refuse the setup of a reproduction script, such as a standing approval without identities. [One patch](../measurements/reproductions-0.5.patch) has all differences from the scripts as they were written for release 0.4, and a few scripts of later bugs.

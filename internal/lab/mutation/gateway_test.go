@@ -16,7 +16,9 @@ func init() {
 		buildGatewayMutant("an equal MCP call without a key is a retry", directory+"mcp.go", "mapped.idempotencyKey = key", `mapped.idempotencyKey, mapped.isRecurring = key, key == ""`,
 			"TestEqualMCPCallWithoutAKeyIsARetry", forwarded),
 		buildGatewayMutant("a claim follows the search for withdrawals", directory+"authorization.go", "e.checkWithdrawals(ctx, authorization)", "e.checkKnownWithdrawal(ctx)",
-			"TestRunningInstanceFindsTheWithdrawalOfAnEvictedCall", forwarded),
+			"TestRunningInstanceFindsTheWithdrawalOfAnEvictedCall", `has the status "unavailable", expected "refused"`), // The second search stops the call.
+		buildGatewayMutant("a second search follows the claim", directory+"withdrawals.go", "isIndexed && index >= e.firstUncheckedIndex", "isIndexed && false",
+			"TestWithdrawalBeforeTheClaimOfAnotherAuthorizationStopsTheCall", forwarded),
 		buildGatewayMutant("a retry checks the current facts", directory+"obligations.go", "if len(failed) > 0 {", "if false {",
 			"TestRetryDoesNotUseACommitThatNewerFactsContradict", forwarded),
 		buildGatewayMutant("the change binds all arguments", directory+"mapping.go", "[]byte(target), input)", "[]byte(target))",
