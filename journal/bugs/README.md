@@ -390,6 +390,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-486](v5-486-export-of-old-follower.md) | Closed | an export that release 0.4 continued after the upgrade looked like a fork |
 | [V5-487](v5-487-gateway-fault-test-without-a-call.md) | Closed | the gateways' fault test failed once on starved CPUs |
 | [V5-488](v5-488-two-tests-failed-in-a-full-run.md) | Closed | two tests failed in a full run, although the product was right |
+| [V5-489](v5-489-explain-omits-earlier-dated-revocation.md) | Closed | `explain` omitted a revocation that slow clocks had dated before the commit |
 
 ## The open bugs of release 0.3
 

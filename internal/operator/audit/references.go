@@ -162,7 +162,8 @@ func fetchWithdrawal(ctx context.Context, cluster *client.Client, authorization 
 		configurations.FirstTimeMs = max(signed.GetExpiresAtMs()-authorization.Configuration.Parameters.GetMaxProposalLifetimeMs(), 0)
 		firstIndex = authorization.Entry.GetConfiguration().GetEntryIndex()
 	}
-	searches := startOutcomeSearches(ctx, cluster, authorization.Index, endTimeMs, pb.Outcome_OUTCOME_SUSPENDED)
+	// Ledger time can decrease, so the entries after the authorization have no lower bound of time.
+	searches := startOutcomeSearches(ctx, cluster, authorization.Index, endTimeMs, pb.Outcome_OUTCOME_SUSPENDED, pb.Outcome_OUTCOME_CONFIGURED)
 	for _, search := range append(searches, startSearch(ctx, cluster, configurations, firstIndex)) {
 		for found, err := range search {
 			if err != nil {
@@ -175,6 +176,7 @@ func fetchWithdrawal(ctx context.Context, cluster *client.Client, authorization 
 		return nil, nil
 	}
 	slices.SortFunc(entries, func(a, b *pb.Entry) int { return cmp.Compare(a.GetIndex(), b.GetIndex()) })
+	entries = slices.CompactFunc(entries, func(a, b *pb.Entry) bool { return a.GetIndex() == b.GetIndex() })
 	pinned := cluster.GetLog() // The configuration in a receipt is only an excerpt.
 	if reference := authorization.Entry.GetConfiguration(); reference.GetSequence() > 0 {
 		installation, err := cluster.GetByIndex(ctx, reference.GetEntryIndex())

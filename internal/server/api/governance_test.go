@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
@@ -88,6 +90,23 @@ func TestRevocationEndsAccessOnOpenConnections(t *testing.T) {
 	defer revoked.Close()
 	if _, err := revoked.GetByIndex(c.ctx, 0); !errors.Is(err, client.ErrPermission) {
 		t.Errorf("error on a new connection is %v, expected ErrPermission", err)
+	}
+}
+
+// Moving the commit's dates ahead has the effect of clocks that were set back after it.
+func TestExplanationFindsARevocationThatIsDatedBeforeTheCommit(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	proposer := require.Value(client.New(c.Log, "proposer", genesistest.DeriveKey("proposer"), c.endpoints))
+	defer proposer.Close()
+	commit := *require.Value(proposer.Submit(c.ctx, c.newRequest(0, workload.Valid)))
+	c.applyOperations(&pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: "proposer"}})
+	const shiftMs = 3_600_000
+	commit.Entry = proto.CloneOf(commit.Entry)
+	commit.Entry.LedgerTimeMs += shiftMs
+	commit.Entry.Decision.SignedProposal.ExpiresAtMs += shiftMs
+	if withdrawal := audit.FetchReferences(c.ctx, c.client, &commit).Withdrawal; !strings.Contains(withdrawal, "revocation") {
+		t.Errorf("the withdrawal is %q, expected the revocation", withdrawal)
 	}
 }
 
