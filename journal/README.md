@@ -197,6 +197,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Forks, restores, upgrades and small budgets on real processes](measurements/recovery-on-processes-0.4.md)
 - [Checks of release 0.4](measurements/release-0.4-checks.md)
 - [What the fixes of release 0.5 cost](measurements/cost-of-release-0.5.md)
+- [The last checks of release 0.5](measurements/release-0.5-checks.md)
 - [The reproduction scripts and the installation of release 0.4](measurements/reproductions-0.4.md)
 - [The throughput roofline](measurements/roofline.md)
 - [Measurements of the search index](measurements/search-index.md)
