@@ -4,7 +4,7 @@ import "fmt"
 
 const (
 	// ProtocolVersion is the version of the blocks, snapshots and data directories that this release writes, and of its peer connections.
-	ProtocolVersion = 5
+	ProtocolVersion = 6
 	// ConfigurationVersion is the latest value of Configuration.protocol_version. Only an operators' signature raises that of a log.
 	ConfigurationVersion = 2
 )

@@ -136,6 +136,9 @@ type Rules struct {
 	NamesUpgradeInDenial bool
 	// BoundsHistory evicts as many writes as the history has above its limit.
 	BoundsHistory bool
+
+	// IsVersion6 selects all rules that version 6 adds.
+	IsVersion6 bool
 }
 
 func buildRules(version int) Rules {
@@ -213,6 +216,8 @@ func buildRules(version int) Rules {
 		MarksRepeatedCanaries: version >= 5,
 		NamesUpgradeInDenial:  version >= 5,
 		BoundsHistory:         version >= 5,
+
+		IsVersion6: version >= 6,
 	}
 }
 
