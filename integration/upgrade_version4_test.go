@@ -13,13 +13,18 @@ import (
 )
 
 // TestUpgradeFromVersion4 continues the cluster of testdata/version4/save-cluster.sh with the current source.
-func TestUpgradeFromVersion4(t *testing.T) {
+func TestUpgradeFromVersion4(t *testing.T) { checkUpgradeWithClaims(t, "version4") }
+
+// TestUpgradeFromVersion5 continues the cluster that the same script saved with release 0.5.
+func TestUpgradeFromVersion5(t *testing.T) { checkUpgradeWithClaims(t, "version5") }
+
+func checkUpgradeWithClaims(t *testing.T, version string) {
 	require.SkipIfShort(t)
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)
 	for _, stop := range []string{"sigterm", "sigkill"} {
 		t.Run(stop, func(t *testing.T) {
-			c := unpackCluster(t, executable, "version4", stop)
+			c := unpackCluster(t, executable, version, stop)
 			c.continueSavedLog()
 			c.checkRedactionsOfRationales()
 

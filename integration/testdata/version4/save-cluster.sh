@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: save-cluster.sh DECLOG OUTPUT.tar.zst
 #
-# Runs a cluster with DECLOG, a build of release 0.4, and saves it at two stops. Needs Linux, jq and zstd.
+# Runs a cluster with DECLOG, a build of release 0.4 or 0.5, and saves it at two stops. Needs Linux, jq and zstd.
 #
 #   sigterm/   8 validators in epoch 2, with archived entries, an applied, a failed and an open claim, a restriction, an observed domain,
 #              a resolution and a label
@@ -179,4 +179,5 @@ sleep 0.2
 kill -KILL $dev_pid
 save_stop sigkill
 
-tar --create --sort=name --owner=0 --group=0 --directory saved sigterm sigkill | zstd -19 --long=27 --force -o "$output_path"
+# The reserve file of release 0.5 holds no data.
+tar --create --exclude=reserve --sort=name --owner=0 --group=0 --directory saved sigterm sigkill | zstd -19 --long=27 --force -o "$output_path"

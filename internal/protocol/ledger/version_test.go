@@ -20,7 +20,7 @@ import (
 
 var historyDirectory = flag.String("histories", "testdata/version*/histories", "pattern of the directories with the output of a record-histories.sh")
 
-// TestReplayGivesTheCheckpointsOfEarlierReleases executes each history that releases 0.2 to 0.4 recorded, and then its last payload
+// TestReplayGivesTheCheckpointsOfEarlierReleases executes each history that releases 0.2 to 0.5 recorded, and then its last payload
 // again in blocks of the current version.
 func TestReplayGivesTheCheckpointsOfEarlierReleases(t *testing.T) {
 	require.SkipIfShort(t)

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: record-histories.sh SOURCE OUTPUT_DIRECTORY [MAX_KIB]
 #
-# Runs the ledger's tests in a copy of SOURCE, a checkout of release 0.4, and records each ledger in the format of
+# Runs the ledger's tests in a copy of SOURCE, a checkout of release 0.4 or 0.5, and records each ledger in the format of
 # ../version2/record-histories.sh. It keeps the histories of at most MAX_KIB compressed (default 48). Needs zstd.
 # The skipped tests write to the ledger's fields or bypass the harness.
 set -euo pipefail
@@ -25,7 +25,8 @@ sed -i 's/^func (h \*harness) enterNextEpoch.*/&\n\th.recordMessages(\&pb.EpochP
 h.CertifyHeader(\&pb.BlockHeader{Version: h.blockVersion, Epoch: h.Log.GetEpoch(), Checkpoint: h.ledger.GetCheckpoint()})})/' epoch_test.go
 skip_pattern='RangeThatItsRetrySearches|ForgottenKeys|CooldownOfItsEpoch|FloodOf|BeforeCountsAreHalved|KeyIsDecidedOnce'
 skip_pattern+='|DecidesOnce|BlockRemovesFirst|RevokedExpiry|WithoutWideningBudget|WaiverOfARemovedLineage'
-go test -count 1 -skip "$skip_pattern" .
+# Parallel subtests could choose the same file name.
+go test -count 1 -parallel 1 -skip "$skip_pattern" .
 find "$OUTPUT_DIRECTORY" -name '*.binpb' -size +8M -delete
 zstd --quiet --force --rm -15 -T4 "$OUTPUT_DIRECTORY"/*.binpb
 find "$OUTPUT_DIRECTORY" -name '*.zst' -size "+${3:-48}k" -delete
