@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -40,17 +40,19 @@ func addPinExemption(ctx context.Context) context.Context {
 func enforcePin(key stubKey) connect.UnaryInterceptorFunc {
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			response, err := next(ctx, request)
-			p := getPool(ctx)
 			if _, isProof := request.Any().(*pb.ProveConsistencyRequest); isProof || ctx.Value(pinExemptionKey{}) != nil {
-				return response, err
+				return next(ctx, request)
 			}
+			p := getPool(ctx)
+			attached := p.requestChain(request)
+			response, err := next(ctx, request)
 			if err == nil {
-				if err := p.confirmResponse(ctx, key.loadStub(), response); err != nil {
+				attached.readResponse(response)
+				if err := p.confirmResponse(ctx, key.loadStub(), response, attached); err != nil {
 					return nil, err
 				}
 			}
-			if needsSourceConfirmation(request, response, err) {
+			if needsSourceConfirmation(request, response, err) && !attached.statesPin() {
 				if err := p.confirmSource(ctx, key.loadStub()); err != nil {
 					return nil, err
 				}
@@ -81,28 +83,19 @@ func needsSourceConfirmation(request connect.AnyRequest, response connect.AnyRes
 	}
 }
 
-// confirmResponse verifies the checkpoints in response, and passes each to confirmCheckpoint.
-func (p *pool) confirmResponse(ctx context.Context, source declogv1connect.DecisionServiceClient, response connect.AnyResponse) error {
-	var checkpoints []*pb.QuorumCertificate
-	switch message := response.Any().(type) {
-	case *pb.ReadLogResponse:
-		checkpoints = append(checkpoints, message.GetCheckpoint())
-	case interface{ GetCertificate() *pb.Certificate }:
-		checkpoints = append(checkpoints, message.GetCertificate().GetCheckpoint())
-	case interface{ GetCertificates() []*pb.Certificate }:
-		for _, certificate := range message.GetCertificates() {
-			checkpoints = append(checkpoints, certificate.GetCheckpoint())
-		}
-	}
-	for _, signed := range slices.CompactFunc(checkpoints, func(a, b *pb.QuorumCertificate) bool { return proto.Equal(a, b) }) {
-		if signed == nil { // No certificate verifies without one.
-			continue
-		}
+// confirmResponse verifies the checkpoints in response, and links each to the pin, if possible without a request.
+func (p *pool) confirmResponse(
+	ctx context.Context, source declogv1connect.DecisionServiceClient, response connect.AnyResponse, attached *attachedChain,
+) error {
+	for _, signed := range rpc.ListCheckpoints(response) {
 		if err := p.verifier.VerifyCheckpoint(signed); err != nil {
 			if sourceErr := p.confirmSource(ctx, source); errors.Is(sourceErr, ErrForked) { // Such as a committee that continues an ended epoch.
 				return sourceErr
 			}
 			return newVerificationError("%w", err)
+		}
+		if p.confirmByChain(signed.GetHeader(), attached) {
+			continue
 		}
 		if err := p.confirmCheckpoint(ctx, source, signed.GetHeader()); err != nil {
 			return err

@@ -64,13 +64,24 @@ func (p *pool) confirmCheckpoint(ctx context.Context, source declogv1connect.Dec
 		}
 	}
 	err := p.proveCheckpoint(ctx, source, header)
+	p.proofs.finishProof(key, proof, err == nil)
+	return err
+}
+
+// recordConfirmation also ends the wait for a running proof of the checkpoint.
+func (s *sharedProofs) recordConfirmation(header *pb.BlockHeader) {
+	key := getCheckpointKey(header)
+	proof, _ := s.byCheckpoint.LoadOrStore(key, &sharedProof{done: make(chan struct{})})
+	s.finishProof(key, proof.(*sharedProof), true)
+}
+
+func (s *sharedProofs) finishProof(key checkpointKey, proof *sharedProof, isConfirmed bool) {
 	proof.finish.Do(func() {
-		if proof.isConfirmed.Store(err == nil); err == nil {
-			time.AfterFunc(sharedProofLifetime, func() { p.proofs.byCheckpoint.Delete(key) })
+		if proof.isConfirmed.Store(isConfirmed); isConfirmed {
+			time.AfterFunc(sharedProofLifetime, func() { s.byCheckpoint.Delete(key) })
 		} else {
-			p.proofs.byCheckpoint.Delete(key)
+			s.byCheckpoint.Delete(key)
 		}
 		close(proof.done)
 	})
-	return err
 }

@@ -49,6 +49,7 @@ type pool struct {
 	epochStore *genesis.EpochStore
 	pin        *genesis.Pin
 	proofs     sharedProofs
+	prefixes   pinnedPrefixes
 	// racesConnections is Config.RacesConnections.
 	racesConnections bool
 	// configured holds the addresses that the caller gave.

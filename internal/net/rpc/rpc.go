@@ -22,6 +22,9 @@ const ProtocolVersionHeader = "Declog-Protocol-Version"
 // ClockHeader is in the response to GetEpochs from protocol version 5 on. It has the validator's clock, in milliseconds of Unix time.
 const ClockHeader = "Declog-Clock-Ms"
 
+// PinnedSizeHeader holds the log size of the client's pinned checkpoint, or 0 without one. It requests a ConsistencyChain.
+const PinnedSizeHeader = "Declog-Pinned-Size"
+
 // MaxEpochsPerResponse bounds the proofs in one answer to GetEpochs.
 const MaxEpochsPerResponse = 16
 

@@ -50,6 +50,10 @@ func (b *readBarrier) enforceFreshness(next connect.UnaryFunc) connect.UnaryFunc
 		if err != nil {
 			return nil, convertError(err)
 		}
+		// A proof has only hashes, and a client requests it for an answer that has already passed this check.
+		if _, isProof := request.Any().(*pb.ProveConsistencyRequest); isProof && backend.Replica.HasReadLease(lease) {
+			return next(ctx, request)
+		}
 		// Clients send such a lookup for each hint and retry. Unless it finds an entry, it reveals no more than Submit.
 		if lookup, _ := request.Any().(*pb.GetDecisionRequest); lookup.GetBeforeSubmit() && backend.Replica.HasReadLease(lease) {
 			if response, err := next(ctx, request); err != nil || response.Any().(*pb.GetDecisionResponse).GetCertificate() == nil {

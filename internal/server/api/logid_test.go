@@ -19,7 +19,7 @@ func TestProbeOfPreflightGetsTheLogID(t *testing.T) {
 	if actual, expected := response.Header.Get(rpc.LogIDHeader), cluster.client.GetLatestEpoch().ID.String(); actual != expected {
 		t.Errorf("%s is %q, expected %q", rpc.LogIDHeader, actual, expected)
 	}
-	if actual := response.Header.Get(rpc.ProtocolVersionHeader); actual != "5" {
-		t.Errorf("%s is %q, expected 5", rpc.ProtocolVersionHeader, actual)
+	if actual := response.Header.Get(rpc.ProtocolVersionHeader); actual != "6" {
+		t.Errorf("%s is %q, expected 6", rpc.ProtocolVersionHeader, actual)
 	}
 }

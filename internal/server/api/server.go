@@ -117,7 +117,7 @@ func NewServer(config Config) *Server {
 		rpc.NewHandlerOptions(),
 		connect.WithReadMaxBytes(int(max(getMaxRequestBytes(config.Log), maxActionRequestBytes))),
 		connect.WithInterceptors(observeHandler(config), connect.UnaryInterceptorFunc(chargeDecodedRequest), connect.UnaryInterceptorFunc(barrier.enforceFreshness)),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(barrier.wrapHandler), attachEpochs(config.Log)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(barrier.wrapHandler), attachEpochs(config.Log), attachChains(config)),
 		connect.WithInterceptors(config.Interceptors...),
 	)
 	service := newService(config, barrier)

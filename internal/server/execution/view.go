@@ -1,8 +1,12 @@
 package execution
 
 import (
+	"slices"
+
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
+
+const maxEarlierLogSizes = 32
 
 // View is the part of the log that the replica may serve: the entries that a signed checkpoint covers.
 type View struct {
@@ -11,6 +15,8 @@ type View struct {
 	Replaced <-chan struct{}
 	// HasAllEntries is false while entries are being restored from peers; a failed lookup then proves nothing.
 	HasAllEntries bool
+	// EarlierLogSizes has the log sizes of up to maxEarlierLogSizes preceding views, in ascending order.
+	EarlierLogSizes []uint64
 
 	replaced chan struct{}
 }
@@ -29,7 +35,12 @@ func (f *FinalizedLedger) GetView() *View { return f.view.Load() }
 // PublishView makes the checkpoint of the latest certificate visible to readers.
 func (e *Executor) PublishView(hasAllEntries bool) {
 	replaced := make(chan struct{})
-	e.replaceView(&View{Certificate: e.finalized.certificate, Replaced: replaced, HasAllEntries: hasAllEntries, replaced: replaced})
+	view := &View{Certificate: e.finalized.certificate, Replaced: replaced, HasAllEntries: hasAllEntries, replaced: replaced}
+	if previous := e.finalized.GetView(); previous != nil {
+		sizes := append(slices.Clone(previous.EarlierLogSizes), previous.GetLogSize())
+		view.EarlierLogSizes = sizes[max(len(sizes)-maxEarlierLogSizes, 0):]
+	}
+	e.replaceView(view)
 }
 
 // ClearView makes GetView return nil.

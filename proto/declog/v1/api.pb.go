@@ -150,10 +150,11 @@ type SubmitResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ProposalId []byte                 `protobuf:"bytes,1,opt,name=proposal_id,json=proposalId,proto3" json:"proposal_id,omitempty"`
 	// Absent if the request was detached and the proposal is undecided.
-	Certificate   *Certificate `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	IngressHint   *IngressHint `protobuf:"bytes,3,opt,name=ingress_hint,json=ingressHint,proto3" json:"ingress_hint,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Certificate      *Certificate      `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	IngressHint      *IngressHint      `protobuf:"bytes,3,opt,name=ingress_hint,json=ingressHint,proto3" json:"ingress_hint,omitempty"`
+	ConsistencyChain *ConsistencyChain `protobuf:"bytes,15,opt,name=consistency_chain,json=consistencyChain,proto3" json:"consistency_chain,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubmitResponse) Reset() {
@@ -203,6 +204,13 @@ func (x *SubmitResponse) GetCertificate() *Certificate {
 func (x *SubmitResponse) GetIngressHint() *IngressHint {
 	if x != nil {
 		return x.IngressHint
+	}
+	return nil
+}
+
+func (x *SubmitResponse) GetConsistencyChain() *ConsistencyChain {
+	if x != nil {
+		return x.ConsistencyChain
 	}
 	return nil
 }
@@ -342,9 +350,10 @@ func (x *SubmitClaimRequest) GetSignedClaim() *SignedClaim {
 type SubmitClaimResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its entry may deny the claim.
-	Certificate   *Certificate `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Certificate      *Certificate      `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	ConsistencyChain *ConsistencyChain `protobuf:"bytes,15,opt,name=consistency_chain,json=consistencyChain,proto3" json:"consistency_chain,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubmitClaimResponse) Reset() {
@@ -380,6 +389,13 @@ func (*SubmitClaimResponse) Descriptor() ([]byte, []int) {
 func (x *SubmitClaimResponse) GetCertificate() *Certificate {
 	if x != nil {
 		return x.Certificate
+	}
+	return nil
+}
+
+func (x *SubmitClaimResponse) GetConsistencyChain() *ConsistencyChain {
+	if x != nil {
+		return x.ConsistencyChain
 	}
 	return nil
 }
@@ -674,9 +690,10 @@ type GetDecisionResponse struct {
 	// With before_submit only. Unless it is 0, Submit would refuse this client for overload, and name this delay.
 	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// With PROPOSAL_STATE_ORDERED only. A quorum has the evidence, so another upload is needed only if the epoch ends first.
-	EvidenceStored bool `protobuf:"varint,10,opt,name=evidence_stored,json=evidenceStored,proto3" json:"evidence_stored,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	EvidenceStored   bool              `protobuf:"varint,10,opt,name=evidence_stored,json=evidenceStored,proto3" json:"evidence_stored,omitempty"`
+	ConsistencyChain *ConsistencyChain `protobuf:"bytes,15,opt,name=consistency_chain,json=consistencyChain,proto3" json:"consistency_chain,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetDecisionResponse) Reset() {
@@ -742,6 +759,13 @@ func (x *GetDecisionResponse) GetEvidenceStored() bool {
 		return x.EvidenceStored
 	}
 	return false
+}
+
+func (x *GetDecisionResponse) GetConsistencyChain() *ConsistencyChain {
+	if x != nil {
+		return x.ConsistencyChain
+	}
+	return nil
 }
 
 type ReadLogRequest struct {
@@ -830,9 +854,10 @@ type ReadLogResponse struct {
 	// RFC 6962 proof that the checkpoint extends the log of known_log_size entries.
 	ConsistencyProof [][]byte `protobuf:"bytes,2,rep,name=consistency_proof,json=consistencyProof,proto3" json:"consistency_proof,omitempty"`
 	// Absent if the checkpoint does not cover first_index.
-	Range         *EntryRange `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Range            *EntryRange       `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
+	ConsistencyChain *ConsistencyChain `protobuf:"bytes,15,opt,name=consistency_chain,json=consistencyChain,proto3" json:"consistency_chain,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadLogResponse) Reset() {
@@ -882,6 +907,13 @@ func (x *ReadLogResponse) GetConsistencyProof() [][]byte {
 func (x *ReadLogResponse) GetRange() *EntryRange {
 	if x != nil {
 		return x.Range
+	}
+	return nil
+}
+
+func (x *ReadLogResponse) GetConsistencyChain() *ConsistencyChain {
+	if x != nil {
+		return x.ConsistencyChain
 	}
 	return nil
 }
@@ -975,7 +1007,8 @@ type SearchResponse struct {
 	// If not 0, retention has deleted the entries below this index, and some of them may have matched.
 	FirstRetainedIndex uint64 `protobuf:"varint,4,opt,name=first_retained_index,json=firstRetainedIndex,proto3" json:"first_retained_index,omitempty"`
 	// Repeats the field of the query, which validators before protocol version 3 ignore.
-	IncludesUnmatched bool `protobuf:"varint,5,opt,name=includes_unmatched,json=includesUnmatched,proto3" json:"includes_unmatched,omitempty"`
+	IncludesUnmatched bool              `protobuf:"varint,5,opt,name=includes_unmatched,json=includesUnmatched,proto3" json:"includes_unmatched,omitempty"`
+	ConsistencyChain  *ConsistencyChain `protobuf:"bytes,15,opt,name=consistency_chain,json=consistencyChain,proto3" json:"consistency_chain,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1043,6 +1076,13 @@ func (x *SearchResponse) GetIncludesUnmatched() bool {
 		return x.IncludesUnmatched
 	}
 	return false
+}
+
+func (x *SearchResponse) GetConsistencyChain() *ConsistencyChain {
+	if x != nil {
+		return x.ConsistencyChain
+	}
+	return nil
 }
 
 type GetEvidenceRequest struct {
@@ -2486,20 +2526,22 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
 	"\x06detach\x18\x03 \x01(\bR\x06detach\x12/\n" +
-	"\x13compressed_contents\x18\x06 \x01(\fR\x12compressedContentsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06R\x0fundecided_at_msR\x13undecided_signature\"\xa6\x01\n" +
+	"\x13compressed_contents\x18\x06 \x01(\fR\x12compressedContentsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06R\x0fundecided_at_msR\x13undecided_signature\"\xf0\x01\n" +
 	"\x0eSubmitResponse\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
 	"proposalId\x128\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\x129\n" +
-	"\fingress_hint\x18\x03 \x01(\v2\x16.declog.v1.IngressHintR\vingressHint\"Y\n" +
+	"\fingress_hint\x18\x03 \x01(\v2\x16.declog.v1.IngressHintR\vingressHint\x12H\n" +
+	"\x11consistency_chain\x18\x0f \x01(\v2\x1b.declog.v1.ConsistencyChainR\x10consistencyChain\"Y\n" +
 	"\x13SubmitActionRequest\x12<\n" +
 	"\rsigned_action\x18\x01 \x01(\v2\x17.declog.v1.SignedActionR\fsignedActionJ\x04\b\x02\x10\x03\"P\n" +
 	"\x14SubmitActionResponse\x128\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\"O\n" +
 	"\x12SubmitClaimRequest\x129\n" +
-	"\fsigned_claim\x18\x01 \x01(\v2\x16.declog.v1.SignedClaimR\vsignedClaim\"O\n" +
+	"\fsigned_claim\x18\x01 \x01(\v2\x16.declog.v1.SignedClaimR\vsignedClaim\"\x99\x01\n" +
 	"\x13SubmitClaimResponse\x128\n" +
-	"\vcertificate\x18\x01 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\"B\n" +
+	"\vcertificate\x18\x01 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\x12H\n" +
+	"\x11consistency_chain\x18\x0f \x01(\v2\x1b.declog.v1.ConsistencyChainR\x10consistencyChain\"B\n" +
 	"\x17GetConfigurationRequest\x12'\n" +
 	"\x0frequire_current\x18\x01 \x01(\bR\x0erequireCurrent\"\xd6\x01\n" +
 	"\x18GetConfigurationResponse\x129\n" +
@@ -2521,41 +2563,44 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\rbefore_submit\x18\x15 \x01(\bR\fbeforeSubmit\x12/\n" +
 	"\bproposal\x18\x16 \x01(\v2\x13.declog.v1.ProposalR\bproposalB\n" +
 	"\n" +
-	"\bselector\"\x89\x02\n" +
+	"\bselector\"\xd3\x02\n" +
 	"\x13GetDecisionResponse\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.declog.v1.ProposalStateR\x05state\x128\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\x129\n" +
 	"\fingress_hint\x18\x03 \x01(\v2\x16.declog.v1.IngressHintR\vingressHint\x12$\n" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12'\n" +
 	"\x0fevidence_stored\x18\n" +
-	" \x01(\bR\x0eevidenceStored\"\xb6\x01\n" +
+	" \x01(\bR\x0eevidenceStored\x12H\n" +
+	"\x11consistency_chain\x18\x0f \x01(\v2\x1b.declog.v1.ConsistencyChainR\x10consistencyChain\"\xb6\x01\n" +
 	"\x0eReadLogRequest\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
 	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\x12$\n" +
 	"\x0eknown_log_size\x18\x03 \x01(\x04R\fknownLogSize\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12'\n" +
-	"\x0frequire_current\x18\x05 \x01(\bR\x0erequireCurrent\"\xa9\x01\n" +
+	"\x0frequire_current\x18\x05 \x01(\bR\x0erequireCurrent\"\xf3\x01\n" +
 	"\x0fReadLogResponse\x12<\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1c.declog.v1.QuorumCertificateR\n" +
 	"checkpoint\x12+\n" +
 	"\x11consistency_proof\x18\x02 \x03(\fR\x10consistencyProof\x12+\n" +
-	"\x05range\x18\x03 \x01(\v2\x15.declog.v1.EntryRangeR\x05range\"\xc5\x01\n" +
+	"\x05range\x18\x03 \x01(\v2\x15.declog.v1.EntryRangeR\x05range\x12H\n" +
+	"\x11consistency_chain\x18\x0f \x01(\v2\x1b.declog.v1.ConsistencyChainR\x10consistencyChain\"\xc5\x01\n" +
 	"\rSearchRequest\x12,\n" +
 	"\x05query\x18\x01 \x01(\v2\x16.declog.v1.SearchQueryR\x05query\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
 	"\tend_index\x18\x03 \x01(\x04R\bendIndex\x12\x1b\n" +
 	"\tmax_count\x18\x04 \x01(\rR\bmaxCount\x12+\n" +
-	"\x12min_ledger_time_ms\x18\x05 \x01(\x03R\x0fminLedgerTimeMs\"\xe9\x01\n" +
+	"\x12min_ledger_time_ms\x18\x05 \x01(\x03R\x0fminLedgerTimeMs\"\xb3\x02\n" +
 	"\x0eSearchResponse\x12:\n" +
 	"\fcertificates\x18\x01 \x03(\v2\x16.declog.v1.CertificateR\fcertificates\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12\x1b\n" +
 	"\tend_index\x18\x03 \x01(\x04R\bendIndex\x120\n" +
 	"\x14first_retained_index\x18\x04 \x01(\x04R\x12firstRetainedIndex\x12-\n" +
-	"\x12includes_unmatched\x18\x05 \x01(\bR\x11includesUnmatched\"\xa1\x01\n" +
+	"\x12includes_unmatched\x18\x05 \x01(\bR\x11includesUnmatched\x12H\n" +
+	"\x11consistency_chain\x18\x0f \x01(\v2\x1b.declog.v1.ConsistencyChainR\x10consistencyChain\"\xa1\x01\n" +
 	"\x12GetEvidenceRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
 	"\titem_name\x18\x02 \x01(\tR\bitemName\x12#\n" +
@@ -2755,116 +2800,122 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*Evidence)(nil),                 // 33: declog.v1.Evidence
 	(*Certificate)(nil),              // 34: declog.v1.Certificate
 	(*IngressHint)(nil),              // 35: declog.v1.IngressHint
-	(*SignedAction)(nil),             // 36: declog.v1.SignedAction
-	(*SignedClaim)(nil),              // 37: declog.v1.SignedClaim
-	(*ConfigurationVersion)(nil),     // 38: declog.v1.ConfigurationVersion
-	(*SuspensionRecord)(nil),         // 39: declog.v1.SuspensionRecord
-	(*RestrictionRecord)(nil),        // 40: declog.v1.RestrictionRecord
-	(*Proposal)(nil),                 // 41: declog.v1.Proposal
-	(*QuorumCertificate)(nil),        // 42: declog.v1.QuorumCertificate
-	(*EntryRange)(nil),               // 43: declog.v1.EntryRange
-	(*SearchQuery)(nil),              // 44: declog.v1.SearchQuery
-	(*Manifest)(nil),                 // 45: declog.v1.Manifest
-	(*Change)(nil),                   // 46: declog.v1.Change
-	(*Policy)(nil),                   // 47: declog.v1.Policy
-	(*Vote)(nil),                     // 48: declog.v1.Vote
-	(*OutageStatus)(nil),             // 49: declog.v1.OutageStatus
-	(*DriftStatus)(nil),              // 50: declog.v1.DriftStatus
-	(*ArchiveStatus)(nil),            // 51: declog.v1.ArchiveStatus
-	(*FailingDomain)(nil),            // 52: declog.v1.FailingDomain
-	(*EscalationStatus)(nil),         // 53: declog.v1.EscalationStatus
-	(*IndexRange)(nil),               // 54: declog.v1.IndexRange
-	(*ListEscalationsRequest)(nil),   // 55: declog.v1.ListEscalationsRequest
-	(*GetEvidenceBatchRequest)(nil),  // 56: declog.v1.GetEvidenceBatchRequest
-	(*ReadBallotsRequest)(nil),       // 57: declog.v1.ReadBallotsRequest
-	(*GetJudgeReportRequest)(nil),    // 58: declog.v1.GetJudgeReportRequest
-	(*ProveConsistencyRequest)(nil),  // 59: declog.v1.ProveConsistencyRequest
-	(*ListEscalationsResponse)(nil),  // 60: declog.v1.ListEscalationsResponse
-	(*GetEvidenceBatchResponse)(nil), // 61: declog.v1.GetEvidenceBatchResponse
-	(*ReadBallotsResponse)(nil),      // 62: declog.v1.ReadBallotsResponse
-	(*GetJudgeReportResponse)(nil),   // 63: declog.v1.GetJudgeReportResponse
-	(*ProveConsistencyResponse)(nil), // 64: declog.v1.ProveConsistencyResponse
-	(*EpochChain)(nil),               // 65: declog.v1.EpochChain
+	(*ConsistencyChain)(nil),         // 36: declog.v1.ConsistencyChain
+	(*SignedAction)(nil),             // 37: declog.v1.SignedAction
+	(*SignedClaim)(nil),              // 38: declog.v1.SignedClaim
+	(*ConfigurationVersion)(nil),     // 39: declog.v1.ConfigurationVersion
+	(*SuspensionRecord)(nil),         // 40: declog.v1.SuspensionRecord
+	(*RestrictionRecord)(nil),        // 41: declog.v1.RestrictionRecord
+	(*Proposal)(nil),                 // 42: declog.v1.Proposal
+	(*QuorumCertificate)(nil),        // 43: declog.v1.QuorumCertificate
+	(*EntryRange)(nil),               // 44: declog.v1.EntryRange
+	(*SearchQuery)(nil),              // 45: declog.v1.SearchQuery
+	(*Manifest)(nil),                 // 46: declog.v1.Manifest
+	(*Change)(nil),                   // 47: declog.v1.Change
+	(*Policy)(nil),                   // 48: declog.v1.Policy
+	(*Vote)(nil),                     // 49: declog.v1.Vote
+	(*OutageStatus)(nil),             // 50: declog.v1.OutageStatus
+	(*DriftStatus)(nil),              // 51: declog.v1.DriftStatus
+	(*ArchiveStatus)(nil),            // 52: declog.v1.ArchiveStatus
+	(*FailingDomain)(nil),            // 53: declog.v1.FailingDomain
+	(*EscalationStatus)(nil),         // 54: declog.v1.EscalationStatus
+	(*IndexRange)(nil),               // 55: declog.v1.IndexRange
+	(*ListEscalationsRequest)(nil),   // 56: declog.v1.ListEscalationsRequest
+	(*GetEvidenceBatchRequest)(nil),  // 57: declog.v1.GetEvidenceBatchRequest
+	(*ReadBallotsRequest)(nil),       // 58: declog.v1.ReadBallotsRequest
+	(*GetJudgeReportRequest)(nil),    // 59: declog.v1.GetJudgeReportRequest
+	(*ProveConsistencyRequest)(nil),  // 60: declog.v1.ProveConsistencyRequest
+	(*ListEscalationsResponse)(nil),  // 61: declog.v1.ListEscalationsResponse
+	(*GetEvidenceBatchResponse)(nil), // 62: declog.v1.GetEvidenceBatchResponse
+	(*ReadBallotsResponse)(nil),      // 63: declog.v1.ReadBallotsResponse
+	(*GetJudgeReportResponse)(nil),   // 64: declog.v1.GetJudgeReportResponse
+	(*ProveConsistencyResponse)(nil), // 65: declog.v1.ProveConsistencyResponse
+	(*EpochChain)(nil),               // 66: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
 	32, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
 	33, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
 	34, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
 	35, // 3: declog.v1.SubmitResponse.ingress_hint:type_name -> declog.v1.IngressHint
-	36, // 4: declog.v1.SubmitActionRequest.signed_action:type_name -> declog.v1.SignedAction
-	34, // 5: declog.v1.SubmitActionResponse.certificate:type_name -> declog.v1.Certificate
-	37, // 6: declog.v1.SubmitClaimRequest.signed_claim:type_name -> declog.v1.SignedClaim
-	34, // 7: declog.v1.SubmitClaimResponse.certificate:type_name -> declog.v1.Certificate
-	38, // 8: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
-	39, // 9: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
-	40, // 10: declog.v1.GetConfigurationResponse.restrictions:type_name -> declog.v1.RestrictionRecord
-	41, // 11: declog.v1.GetDecisionRequest.proposal:type_name -> declog.v1.Proposal
-	0,  // 12: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
-	34, // 13: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
-	35, // 14: declog.v1.GetDecisionResponse.ingress_hint:type_name -> declog.v1.IngressHint
-	42, // 15: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
-	43, // 16: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
-	44, // 17: declog.v1.SearchRequest.query:type_name -> declog.v1.SearchQuery
-	34, // 18: declog.v1.SearchResponse.certificates:type_name -> declog.v1.Certificate
-	45, // 19: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
-	46, // 20: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
-	33, // 21: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
-	47, // 22: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
-	48, // 23: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
-	29, // 24: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
-	26, // 25: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
-	49, // 26: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
-	50, // 27: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
-	51, // 28: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
-	52, // 29: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
-	53, // 30: declog.v1.GetStatusResponse.escalations:type_name -> declog.v1.EscalationStatus
-	54, // 31: declog.v1.GetStatusResponse.pending_heights:type_name -> declog.v1.IndexRange
-	54, // 32: declog.v1.GetStatusResponse.pending_observation_heights:type_name -> declog.v1.IndexRange
-	28, // 33: declog.v1.ResourceUsage.steps:type_name -> declog.v1.StepHistogram
-	27, // 34: declog.v1.ResourceUsage.peer_traffic:type_name -> declog.v1.TrafficCounter
-	30, // 35: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
-	31, // 36: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
-	1,  // 37: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	9,  // 38: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	11, // 39: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	13, // 40: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
-	55, // 41: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
-	15, // 42: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	56, // 43: declog.v1.DecisionService.GetEvidenceBatch:input_type -> declog.v1.GetEvidenceBatchRequest
-	57, // 44: declog.v1.DecisionService.ReadBallots:input_type -> declog.v1.ReadBallotsRequest
-	17, // 45: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 46: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 47: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
-	7,  // 48: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	24, // 49: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	19, // 50: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	58, // 51: declog.v1.DecisionService.GetJudgeReport:input_type -> declog.v1.GetJudgeReportRequest
-	59, // 52: declog.v1.DecisionService.ProveConsistency:input_type -> declog.v1.ProveConsistencyRequest
-	23, // 53: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	21, // 54: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 55: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	10, // 56: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	12, // 57: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	14, // 58: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	60, // 59: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
-	16, // 60: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	61, // 61: declog.v1.DecisionService.GetEvidenceBatch:output_type -> declog.v1.GetEvidenceBatchResponse
-	62, // 62: declog.v1.DecisionService.ReadBallots:output_type -> declog.v1.ReadBallotsResponse
-	18, // 63: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 64: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 65: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
-	8,  // 66: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	25, // 67: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	20, // 68: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	63, // 69: declog.v1.DecisionService.GetJudgeReport:output_type -> declog.v1.GetJudgeReportResponse
-	64, // 70: declog.v1.DecisionService.ProveConsistency:output_type -> declog.v1.ProveConsistencyResponse
-	65, // 71: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	22, // 72: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	55, // [55:73] is the sub-list for method output_type
-	37, // [37:55] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	36, // 4: declog.v1.SubmitResponse.consistency_chain:type_name -> declog.v1.ConsistencyChain
+	37, // 5: declog.v1.SubmitActionRequest.signed_action:type_name -> declog.v1.SignedAction
+	34, // 6: declog.v1.SubmitActionResponse.certificate:type_name -> declog.v1.Certificate
+	38, // 7: declog.v1.SubmitClaimRequest.signed_claim:type_name -> declog.v1.SignedClaim
+	34, // 8: declog.v1.SubmitClaimResponse.certificate:type_name -> declog.v1.Certificate
+	36, // 9: declog.v1.SubmitClaimResponse.consistency_chain:type_name -> declog.v1.ConsistencyChain
+	39, // 10: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
+	40, // 11: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
+	41, // 12: declog.v1.GetConfigurationResponse.restrictions:type_name -> declog.v1.RestrictionRecord
+	42, // 13: declog.v1.GetDecisionRequest.proposal:type_name -> declog.v1.Proposal
+	0,  // 14: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
+	34, // 15: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
+	35, // 16: declog.v1.GetDecisionResponse.ingress_hint:type_name -> declog.v1.IngressHint
+	36, // 17: declog.v1.GetDecisionResponse.consistency_chain:type_name -> declog.v1.ConsistencyChain
+	43, // 18: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
+	44, // 19: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
+	36, // 20: declog.v1.ReadLogResponse.consistency_chain:type_name -> declog.v1.ConsistencyChain
+	45, // 21: declog.v1.SearchRequest.query:type_name -> declog.v1.SearchQuery
+	34, // 22: declog.v1.SearchResponse.certificates:type_name -> declog.v1.Certificate
+	36, // 23: declog.v1.SearchResponse.consistency_chain:type_name -> declog.v1.ConsistencyChain
+	46, // 24: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
+	47, // 25: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
+	33, // 26: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
+	48, // 27: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
+	49, // 28: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
+	29, // 29: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
+	26, // 30: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
+	50, // 31: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
+	51, // 32: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
+	52, // 33: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
+	53, // 34: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
+	54, // 35: declog.v1.GetStatusResponse.escalations:type_name -> declog.v1.EscalationStatus
+	55, // 36: declog.v1.GetStatusResponse.pending_heights:type_name -> declog.v1.IndexRange
+	55, // 37: declog.v1.GetStatusResponse.pending_observation_heights:type_name -> declog.v1.IndexRange
+	28, // 38: declog.v1.ResourceUsage.steps:type_name -> declog.v1.StepHistogram
+	27, // 39: declog.v1.ResourceUsage.peer_traffic:type_name -> declog.v1.TrafficCounter
+	30, // 40: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
+	31, // 41: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
+	1,  // 42: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	9,  // 43: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	11, // 44: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	13, // 45: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
+	56, // 46: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
+	15, // 47: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	57, // 48: declog.v1.DecisionService.GetEvidenceBatch:input_type -> declog.v1.GetEvidenceBatchRequest
+	58, // 49: declog.v1.DecisionService.ReadBallots:input_type -> declog.v1.ReadBallotsRequest
+	17, // 50: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 51: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 52: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
+	7,  // 53: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	24, // 54: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	19, // 55: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	59, // 56: declog.v1.DecisionService.GetJudgeReport:input_type -> declog.v1.GetJudgeReportRequest
+	60, // 57: declog.v1.DecisionService.ProveConsistency:input_type -> declog.v1.ProveConsistencyRequest
+	23, // 58: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 59: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 60: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 61: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 62: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 63: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	61, // 64: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
+	16, // 65: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	62, // 66: declog.v1.DecisionService.GetEvidenceBatch:output_type -> declog.v1.GetEvidenceBatchResponse
+	63, // 67: declog.v1.DecisionService.ReadBallots:output_type -> declog.v1.ReadBallotsResponse
+	18, // 68: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 69: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 70: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
+	8,  // 71: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 72: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 73: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	64, // 74: declog.v1.DecisionService.GetJudgeReport:output_type -> declog.v1.GetJudgeReportResponse
+	65, // 75: declog.v1.DecisionService.ProveConsistency:output_type -> declog.v1.ProveConsistencyResponse
+	66, // 76: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 77: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	60, // [60:78] is the sub-list for method output_type
+	42, // [42:60] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }

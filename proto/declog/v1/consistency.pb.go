@@ -128,6 +128,63 @@ func (x *ProveConsistencyResponse) GetHashes() [][]byte {
 	return nil
 }
 
+// ConsistencyChain proves the roots of several prefixes of a log. A response has it if its request has the header
+// Declog-Pinned-Size, unless the validator lacks that many entries or would have to read the archive.
+type ConsistencyChain struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Positive and ascending: the pinned size, the sizes of recent checkpoints, and that of the response's checkpoint.
+	LogSizes []uint64 `protobuf:"varint,1,rep,packed,name=log_sizes,json=logSizes,proto3" json:"log_sizes,omitempty"`
+	// For each size, the roots of the fewest perfect subtrees that cover the entries from the previous size, or from 0,
+	// up to it. All are concatenated from left to right.
+	Hashes        []byte `protobuf:"bytes,2,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsistencyChain) Reset() {
+	*x = ConsistencyChain{}
+	mi := &file_declog_v1_consistency_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsistencyChain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsistencyChain) ProtoMessage() {}
+
+func (x *ConsistencyChain) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_consistency_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsistencyChain.ProtoReflect.Descriptor instead.
+func (*ConsistencyChain) Descriptor() ([]byte, []int) {
+	return file_declog_v1_consistency_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ConsistencyChain) GetLogSizes() []uint64 {
+	if x != nil {
+		return x.LogSizes
+	}
+	return nil
+}
+
+func (x *ConsistencyChain) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 var File_declog_v1_consistency_proto protoreflect.FileDescriptor
 
 const file_declog_v1_consistency_proto_rawDesc = "" +
@@ -141,7 +198,10 @@ const file_declog_v1_consistency_proto_rawDesc = "" +
 	"\x18ProveConsistencyResponse\x12\x1d\n" +
 	"\n" +
 	"first_root\x18\x01 \x01(\fR\tfirstRoot\x12\x16\n" +
-	"\x06hashes\x18\x02 \x03(\fR\x06hashesB\xa0\x01\n" +
+	"\x06hashes\x18\x02 \x03(\fR\x06hashes\"G\n" +
+	"\x10ConsistencyChain\x12\x1b\n" +
+	"\tlog_sizes\x18\x01 \x03(\x04R\blogSizes\x12\x16\n" +
+	"\x06hashes\x18\x02 \x01(\fR\x06hashesB\xa0\x01\n" +
 	"\rcom.declog.v1B\x10ConsistencyProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -157,10 +217,11 @@ func file_declog_v1_consistency_proto_rawDescGZIP() []byte {
 	return file_declog_v1_consistency_proto_rawDescData
 }
 
-var file_declog_v1_consistency_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_declog_v1_consistency_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_declog_v1_consistency_proto_goTypes = []any{
 	(*ProveConsistencyRequest)(nil),  // 0: declog.v1.ProveConsistencyRequest
 	(*ProveConsistencyResponse)(nil), // 1: declog.v1.ProveConsistencyResponse
+	(*ConsistencyChain)(nil),         // 2: declog.v1.ConsistencyChain
 }
 var file_declog_v1_consistency_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -181,7 +242,7 @@ func file_declog_v1_consistency_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_consistency_proto_rawDesc), len(file_declog_v1_consistency_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
