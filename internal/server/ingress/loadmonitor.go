@@ -135,10 +135,10 @@ func (m *loadMonitor) handleFinalized(result *ledger.Result) {
 			m.addPending(attempt)
 		}
 	}
-	m.updateBundleSizes(now, m.config.Evidence.GetContentSize)
 }
 
 // updateBundleSizes replaces the packed size of each attempt in unsizedIDs whose bundle has been unpacked.
+// Its cost follows the backlog, so it runs with each sample, and not with each block.
 func (m *loadMonitor) updateBundleSizes(now time.Duration, getContentSize func(signing.Digest) (uint64, bool)) {
 	m.unsizedIDs = slices.DeleteFunc(m.unsizedIDs, func(id signing.Digest) bool {
 		attempt, isPending := m.pending[id]
@@ -157,14 +157,20 @@ func (m *loadMonitor) updateBundleSizes(now time.Duration, getContentSize func(s
 }
 
 func (m *loadMonitor) addPending(attempt *ledger.Attempt) {
-	if m.pending[attempt.ID].Attempt == nil {
-		m.pending[attempt.ID] = pendingAttempt{
-			Attempt: attempt.Header, proposalID: attempt.ProposalID, storedAt: m.config.GetElapsed(),
-			bundleBytes: int(attempt.Header.GetEncoding().GetPackedSize()), isOwn: attempt.GetIngresses().Contains(m.config.Self),
-			diskBytes: int64(attempt.Header.GetEncoding().GetPackedSize())/int64(m.config.Log.Committee.GetFaultTolerance()+1) + shardOverheadBytes,
-		}
+	if m.pending[attempt.ID].Attempt != nil {
+		return
+	}
+	packedSize := attempt.Header.GetEncoding().GetPackedSize()
+	contentSize, isHeld := m.config.Evidence.GetContentSize(attempt.ID)
+	added := pendingAttempt{
+		Attempt: attempt.Header, proposalID: attempt.ProposalID, storedAt: m.config.GetElapsed(),
+		bundleBytes: int(max(packedSize, contentSize)), isOwn: attempt.GetIngresses().Contains(m.config.Self),
+		diskBytes: int64(packedSize)/int64(m.config.Log.Committee.GetFaultTolerance()+1) + shardOverheadBytes,
+	}
+	m.pending[attempt.ID] = added
+	m.countPending(added, 1)
+	if !isHeld {
 		m.unsizedIDs = append(m.unsizedIDs, attempt.ID)
-		m.countPending(m.pending[attempt.ID], 1)
 	}
 }
 
