@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"weak"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/transparency-dev/merkle/compact"
@@ -101,7 +102,13 @@ func openStore(t testing.TB, options Options) (*Store, *Recovered) {
 	t.Helper()
 	store, recovered, err := Open(options)
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = store.Close() })
+	// A test can open thousands of stores, each with 16 MiB of key filters, so the cleanup must not retain the closed ones.
+	reference := weak.Make(store)
+	t.Cleanup(func() {
+		if retained := reference.Value(); retained != nil {
+			_ = retained.Close()
+		}
+	})
 	return store, recovered
 }
 

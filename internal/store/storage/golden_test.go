@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -79,7 +80,7 @@ func TestIdentityNamesTheLatestVersionThatOpenedIt(t *testing.T) {
 		writeFile(t, root.fs, root.getPath(name), binary.BigEndian.AppendUint32(content, computeChecksum(0, content)))
 	}
 	_, _, err = Open(makeOptions(root.fs, OpenPebbleIndex))
-	require.ErrorContains(t, err, "has version 6")
+	require.ErrorContains(t, err, fmt.Sprintf("has version %d", signing.ProtocolVersion+1))
 }
 
 func TestManifestHasTheGoldenSegmentTails(t *testing.T) {
