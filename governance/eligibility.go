@@ -92,7 +92,8 @@ func (s State) checkCurrentSigner(signed *pb.SignedProposal) error {
 // A policy for the action and the resource suffices, so that a further member in the content evades no obligation.
 func (s State) checkObligationsMet(escalation *pb.Decision) error {
 	switch reason := escalation.GetEscalationReason(); reason {
-	case pb.EscalationReason_ESCALATION_REASON_REVOKED, pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT, pb.EscalationReason_ESCALATION_REASON_EVIDENCE_OMITTED:
+	case pb.EscalationReason_ESCALATION_REASON_REVOKED, pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT, pb.EscalationReason_ESCALATION_REASON_EVIDENCE_OMITTED,
+		pb.EscalationReason_ESCALATION_REASON_UNRECORDED_DISSENT:
 		return fmt.Errorf("only the operators can approve an escalation with the reason %s", strings.ToLower(strings.TrimPrefix(reason.String(), "ESCALATION_REASON_")))
 	}
 	change, err := justification.ParseChange(escalation.GetSignedProposal().GetProposal().GetChange())

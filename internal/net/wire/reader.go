@@ -11,7 +11,7 @@ import (
 )
 
 // Reader decodes a message in the canonical encoding of signing.Marshal without copying. The caller reads the fields,
-// whose numbers must be below 16, in ascending order, and then calls Finish.
+// whose numbers must be below 2,048, in ascending order, and then calls Finish.
 //
 // A read consumes nothing and returns the default value unless the next field is the requested one in canonical form.
 // Any other input therefore remains for Finish to report.
@@ -22,14 +22,24 @@ func NewReader(encoded []byte) Reader { return Reader{remaining: encoded} }
 
 // peekVarint returns the varint that follows the tag, and the size of both. The size is 0 if either is absent.
 func (r *Reader) peekVarint(field protowire.Number, wireType protowire.Type) (value uint64, size int) {
-	if len(r.remaining) < 2 || uint64(r.remaining[0]) != protowire.EncodeTag(field, wireType) {
+	tag, tagSize := protowire.EncodeTag(field, wireType), 1
+	if len(r.remaining) < 2 {
 		return 0, 0
 	}
-	value, length := binary.Uvarint(r.remaining[1:])
+	if tag >= 0x80 {
+		if uint64(r.remaining[1]) != tag>>7 {
+			return 0, 0
+		}
+		tag, tagSize = tag&0x7f|0x80, 2
+	}
+	if uint64(r.remaining[0]) != tag {
+		return 0, 0
+	}
+	value, length := binary.Uvarint(r.remaining[tagSize:])
 	if length != protowire.SizeVarint(value) {
 		return 0, 0
 	}
-	return value, 1 + length
+	return value, tagSize + length
 }
 
 func (r *Reader) readVarint(field protowire.Number, limit uint64) uint64 {

@@ -59,8 +59,13 @@ func DecodeWithBytes(signed *pb.SignedBallot, attemptBytes []AttemptBytes) (*pb.
 	for range min(reader.CountMessages(15), MaxClaims) { // Finish refuses any further claim.
 		ballot.Claims = append(ballot.Claims, reader.ReadMessage(15))
 	}
+	ballot.RationaleBatch, ballot.RationaleAcknowledgements = reader.ReadBytes(16), reader.ReadBytes(17)
+	ballot.RationaleCiphertexts = reader.ReadBytes(18)
 	if err := reader.Finish(); err != nil {
 		return nil, nil, fmt.Errorf("decode ballot body: %w", err)
+	}
+	if size := len(ballot.GetRationaleCiphertexts()); size > MaxInlineRationaleBytes {
+		return nil, nil, fmt.Errorf("rationale_ciphertexts has %d bytes, limit is %d", size, MaxInlineRationaleBytes)
 	}
 	if ballot.GetVersion() != signing.FormatVersion {
 		return nil, nil, fmt.Errorf("ballot has version %d, expected %d", ballot.GetVersion(), signing.FormatVersion)

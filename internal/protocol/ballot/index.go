@@ -34,6 +34,8 @@ type IndexedStatement struct {
 	Position        Position
 	Vote            IndexedVote
 	Stored, Checked bool
+	// HasRationale is set if the vote has a rationale digest, its own or a shared one.
+	HasRationale bool
 }
 
 // IndexedVote is the vote and the confirmations of a statement. Numbers that do not fit are replaced by the largest that does, which is invalid too.
@@ -112,7 +114,7 @@ func (x *Index) AddBallot(ballot *pb.Ballot) ([]IndexedStatement, []Group, error
 	limit := min(len(encoded), MaxStatements)
 	x.statements = slices.Grow(x.statements[:0], limit)[:limit]
 	var position Position
-	count := 0
+	count, hasSharedRationale := 0, false
 	for ; r.cursor < len(encoded); count++ {
 		if count == limit {
 			r.setError(errTooManyStatements)
@@ -128,8 +130,12 @@ func (x *Index) AddBallot(ballot *pb.Ballot) ([]IndexedStatement, []Group, error
 		statement.Position.Height, statement.Position.Offset, statement.Vote = position.Height, position.Offset, IndexedVote{}
 		statement.Stored, statement.Checked = flags&flagStored != 0, flags&flagChecked != 0
 		if content := flags & flagsContent; content != 0 && (content != flagsEndorsement || !x.addShortEndorsement(&statement.Vote)) {
-			x.addVote(flags, &statement.Vote)
+			if digest := x.addVote(flags, &statement.Vote); flags&(flagsVerdict|flagRationale) == flagRationale {
+				hasSharedRationale = !bytes.Equal(digest, make([]byte, digestBytes))
+			}
 		}
+		verdictFlags := flags & flagsVerdict
+		statement.HasRationale = verdictFlags != 0 && flags&flagRationale != 0 || verdictFlags == flagsEndorsement && hasSharedRationale
 	}
 	if r.err != nil {
 		return nil, nil, fmt.Errorf("decode ballot statements: %w", r.err)
@@ -170,7 +176,7 @@ func (x *Index) addShortEndorsement(vote *IndexedVote) bool {
 	return true
 }
 
-func (x *Index) addVote(flags byte, vote *IndexedVote) {
+func (x *Index) addVote(flags byte, vote *IndexedVote) (rationaleDigest []byte) {
 	r := &x.reader
 	var record Record
 	r.citations = r.citations[:0]
@@ -184,4 +190,5 @@ func (x *Index) addVote(flags byte, vote *IndexedVote) {
 		citation := &r.citations[index]
 		x.citations = append(x.citations, packCitation(citation.Verdict, citation.Obligation, citation.Item, x.ballotLocations[citation.tableIndex]))
 	}
+	return r.GetRationaleDigest(&record)
 }

@@ -178,7 +178,7 @@ func (l *Ledger) buildArchiveState() *pb.ArchiveState {
 	state := &pb.ArchiveState{
 		Catalog: l.archive.catalog, ConfigurationIndexes: l.archive.configurationIndexes,
 		SealRequests: l.archive.sealRequests.Encode(), SealGrantedAtSteadyClockMs: l.archive.sealGrantedAtSteadyMs, EndsSegment: l.archive.endsSegment,
-		Rationales: l.archive.rationales.buildState(), LongDecisions: l.archive.longDecisions,
+		Rationales: l.archive.rationales.buildState(l.getRules().IsVersion6), LongDecisions: l.archive.longDecisions,
 	}
 	for validator := range l.validators {
 		if digest, isFound := l.archive.acknowledgements[validator]; isFound {

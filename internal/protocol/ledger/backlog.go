@@ -44,7 +44,7 @@ func (l *Ledger) findValidatorsBehind(p *proposal, isInGracePeriod bool) validat
 			behind = behind.Union(row.validators.Intersect(responsive))
 		}
 	}
-	return behind
+	return behind.Subtract(p.votes.deferred.getDissenters())
 }
 
 func (l *Ledger) wouldCommitWith(p *proposal, tally policy.Tally, furtherEndorsers validatorset.Set) bool {

@@ -19,6 +19,9 @@ type Batch struct {
 	Ballots []BatchBallot
 	// Attempts is indexed by ballot.Position.Offset.
 	Attempts []BatchAttempt
+	// Rationales is indexed by the offset of a batch of rationales. RationalesDigest binds acknowledgements to it.
+	Rationales       []BatchRationale
+	RationalesDigest signing.Digest
 	// VerifiedCertificate, if set before VerifySignatures, holds signatures that need no second verification.
 	VerifiedCertificate *pb.QuorumCertificate
 	// HasVerifiedBallots may be set before VerifySignatures if AreBallotsValid was true of the same payload and committee.
@@ -40,6 +43,8 @@ type BatchBallot struct {
 	Ballot *pb.Ballot
 	// IsValid is set by VerifySignatures if the signature is valid.
 	IsValid bool
+	// ordinal is 0 without a rationale_batch, and otherwise counts the block's ballots that have one and the same author.
+	ordinal uint16
 }
 
 // BatchAttempt is one attempt of a block, admissible or not.
@@ -77,6 +82,7 @@ func DecodeBatch(payload []byte) *Batch {
 			batch.Attempts = append(batch.Attempts, BatchAttempt{ID: id, Attempt: attempt, Ingress: int(decoded.GetValidator()), encoded: encoded[index]})
 		}
 	}
+	batch.decodeRationales()
 	return batch
 }
 

@@ -152,3 +152,20 @@ func (t *citationTable) addRow(key citationKey, location []byte) citationRow {
 	t.rows = append(append(rows, make([]byte, bitmapsBytes)...), location...)
 	return t.rows[start:]
 }
+
+// removeCiters removes the citations of validators, and each row that only they have cited.
+func (t *citationTable) removeCiters(validators validatorset.Set) {
+	kept := t.rows[:0]
+	for start := 0; start < len(t.rows); {
+		row, citedBy := t.getRow(start), validatorset.Set{}
+		start += len(row)
+		row.getCitedBy().decodeSet(&citedBy)
+		for validator := range citedBy.Intersect(validators).All() {
+			row.getCitedBy().removeValidator(validator)
+		}
+		if citedBy.IsEmpty() || !citedBy.Subtract(validators).IsEmpty() {
+			kept = append(kept, row...)
+		}
+	}
+	t.rows = kept
+}

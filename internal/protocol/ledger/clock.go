@@ -39,6 +39,7 @@ type validatorClock struct {
 	isBehind                       bool
 	orderedAtMs, orderedAtSteadyMs int64
 	wideningState
+	rationales rationaleAccount
 	// actionPrefix is nil unless the validator is ordering an action in parts. The message is immutable.
 	actionPrefix *pb.SnapshotActionPrefix
 }

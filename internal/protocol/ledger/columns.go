@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -46,16 +45,18 @@ type statementColumn struct {
 type columnVote struct {
 	ballot.IndexedVote
 	columnIndex uint32
-	validator   uint32
+	validator   uint16
+	// ordinal is that of the batch of rationales for which the vote waits, or 0.
+	ordinal uint16
 }
 
 // addBallot takes each group whose positions name the attempts that the validator signed over.
-func (c *statementColumns) addBallot(source *pb.Ballot, positions *positionTable, pending map[signing.Digest]*Attempt) {
-	statements, groups, err := c.index.AddBallot(source)
+func (c *statementColumns) addBallot(source *BatchBallot, positions *positionTable, pending map[signing.Digest]*Attempt) {
+	statements, groups, err := c.index.AddBallot(source.Ballot)
 	if err != nil {
 		return
 	}
-	validator := source.GetValidator()
+	validator := uint16(source.Ballot.GetValidator())
 	for _, group := range groups {
 		members := statements[group.Start:group.End]
 		if len(members) > ballot.MaxGroupStatements {
@@ -77,6 +78,9 @@ func (c *statementColumns) addBallot(source *pb.Ballot, positions *positionTable
 				column.voteCount, c.votes = column.voteCount+1, append(c.votes, columnVote{})
 				vote := &c.votes[len(c.votes)-1]
 				vote.IndexedVote, vote.columnIndex, vote.validator = statement.Vote, index, validator
+				if statement.HasRationale {
+					vote.ordinal = source.ordinal
+				}
 			}
 		}
 	}

@@ -31,7 +31,11 @@ func (l *Ledger) awaitConfirmations(p *proposal, tally policy.Tally, result poli
 	}
 	nextRequestMs := min(l.steadyMs+urgentConfirmationRepeatMs, p.confirmationDeadlineMs)
 	if l.steadyMs >= p.confirmationDeadlineMs {
-		if result.Outcome != pb.Outcome_OUTCOME_COMMITTED || p.domain.Rule.EvaluateTally(p.confirmRejections(tally)).Outcome == result.Outcome {
+		rejecters := p.votes.getOrderedRejecters()
+		if tally.IsPastDeadline { // Only its author can make a deferred rejection count.
+			rejecters = p.votes.rejectedBy
+		}
+		if result.Outcome != pb.Outcome_OUTCOME_COMMITTED || p.commitsDespite(tally, rejecters) {
 			return false
 		}
 		nextRequestMs = l.steadyMs + confirmationRepeatMs
@@ -50,16 +54,21 @@ func (l *Ledger) awaitsRedactedEvidence(p *proposal) bool {
 	})
 }
 
-// confirmRejections returns the tally once every rejection that is not refuted is valid.
-func (p *proposal) confirmRejections(tally policy.Tally) policy.Tally {
-	tally.Rejecters = tally.Rejecters.Union(p.votes.rejectedBy.Subtract(p.findRefuted()))
+// commitsDespite reports whether the tally commits once each rejection of rejecters that is not refuted is valid.
+func (p *proposal) commitsDespite(tally policy.Tally, rejecters validatorset.Set) bool {
+	return p.domain.Rule.EvaluateTally(p.confirmRejections(tally, rejecters)).Outcome == pb.Outcome_OUTCOME_COMMITTED
+}
+
+// confirmRejections returns the tally once each rejection of rejecters that is not refuted is valid.
+func (p *proposal) confirmRejections(tally policy.Tally, rejecters validatorset.Set) policy.Tally {
+	tally.Rejecters = tally.Rejecters.Union(rejecters.Subtract(p.findRefuted()))
 	tally.Outstanding, tally.Abstainers = tally.Outstanding.Subtract(tally.Rejecters), tally.Abstainers.Subtract(tally.Rejecters)
 	return tally
 }
 
 // dependsOnConfirmations reports whether the tally has another outcome or reason once all endorsements, or all rejections, are valid.
 func (p *proposal) dependsOnConfirmations(tally policy.Tally, result policy.Result) bool {
-	endorsed, rejected := tally, p.confirmRejections(tally)
+	endorsed, rejected := tally, p.confirmRejections(tally, p.votes.getOrderedRejecters())
 	endorsed.Endorsers = p.votes.endorsedBy
 	// Another reason alone does not justify a wait for confirmations that were requested before.
 	ignoresReason := p.confirmAtMs != 0 && p.confirmationDeadlineMs == 0

@@ -88,6 +88,9 @@ func (l *Ledger) evaluateVotes(p *proposal) {
 			p.votes.irrelevantCount = min(l.updateStage(p, tally), 0)
 			return
 		}
+		if result.Outcome == pb.Outcome_OUTCOME_COMMITTED && p.hasUnrecordedDissent(tally) {
+			result = policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: pb.EscalationReason_ESCALATION_REASON_UNRECORDED_DISSENT}
+		}
 		if result.Outcome == pb.Outcome_OUTCOME_COMMITTED && l.hasLostProfile(p) {
 			p.abortReason = pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED
 			result = policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: p.abortReason}
@@ -135,6 +138,9 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged boo
 		return false
 	}
 	result = l.applyRestrictions(p, l.applyAttemptLimit(p, result))
+	isPenalized := p.isCanary && p.needsVotes() || result.Outcome != pb.Outcome_OUTCOME_COMMITTED && l.hasUsedDraw(p) ||
+		p.isAborted() && l.hasUsedInterruptedDraw(p) || l.hasUsedIncompleteDraw(p, result.Reason)
+	p.votes.discardDeferred()
 	logged := l.markOmission(p, result)
 	l.appendDecision(p, logged)
 	l.trackDecision(p)
@@ -149,8 +155,7 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged boo
 		l.recordCitedItems(p)
 	}
 	l.countDecision(p, logged)
-	l.removeProposal(p, p.isCanary && p.needsVotes() || result.Outcome != pb.Outcome_OUTCOME_COMMITTED && l.hasUsedDraw(p) ||
-		p.isAborted() && l.hasUsedInterruptedDraw(p) || l.hasUsedIncompleteDraw(p, result.Reason))
+	l.removeProposal(p, isPenalized)
 	return true
 }
 

@@ -34,7 +34,9 @@ func (l *Ledger) hasUsedInterruptedDraw(p *proposal) bool {
 func (l *Ledger) hasUsedIncompleteDraw(p *proposal, reason pb.EscalationReason) bool {
 	lacksEndorsements := reason == pb.EscalationReason_ESCALATION_REASON_DEADLINE ||
 		reason == pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM || reason == pb.EscalationReason_ESCALATION_REASON_SHARE_BUDGET
-	return l.getRules().CountsIncompleteDraws && lacksEndorsements && p.votes.endorsedBy.Count() > l.log.ByzantineCount
+	endorsementCount := p.votes.endorsedBy.CountUnion(&p.votes.deferred.endorsedBy)
+	return l.getRules().CountsIncompleteDraws && lacksEndorsements && endorsementCount > l.log.ByzantineCount ||
+		reason == pb.EscalationReason_ESCALATION_REASON_UNRECORDED_DISSENT
 }
 
 // LacksAnswerOf reports whether the proposal is pending or dormant, and has no final vote of the validator.

@@ -110,6 +110,9 @@ func (l *Ledger) buildDecision(p *proposal, result policy.Result) *pb.Entry {
 			decision.Waiver = l.outage.waiverProof.record
 		}
 		decision.Votes.EndorsedBy, decision.Votes.RejectedBy = encodeSet(&p.votes.endorsedBy), encodeSet(&p.votes.rejectedBy)
+		if !p.votes.repeatedBy.IsEmpty() {
+			decision.Votes.RepeatedBy = p.votes.repeatedBy.Encode()
+		}
 		for _, row := range p.votes.abstentions {
 			decision.Votes.Abstentions = append(decision.Votes.Abstentions,
 				&pb.AbstentionRow{Reason: row.reason, MissingObligation: row.missingObligation, Validators: row.validators.Encode()})

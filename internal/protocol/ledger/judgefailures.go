@@ -32,7 +32,8 @@ func (l *Ledger) hasJudgeDissent(p *proposal) bool {
 	if !l.getRules().RequiresFailureNotices {
 		return l.getRules().CountsJudgeErrors && p.votes.hasJudgeErrors()
 	}
-	return p.failureNotices.Subtract(p.votes.getAnswered()).Union(p.votes.getDissenters()).Count() > l.log.ByzantineCount
+	return p.failureNotices.Subtract(p.votes.getAnswered()).Subtract(p.votes.deferred.endorsedBy).
+		Union(p.votes.getOrderedDissenters()).Count() > l.log.ByzantineCount
 }
 
 // applyNotices counts another attempt of the change once more than f validators ask to repeat a call that timed out on a working judge.

@@ -168,7 +168,7 @@ func (l *Ledger) scheduleWidening(p *proposal, silent validatorset.Set) (irrelev
 		l.setWideningTimer(p, l.steadyMs+panelGraceMs+delayMs)
 	}
 	switch {
-	case p.votes.rejectedBy.Count() > p.votes.endorsedBy.Count():
+	case p.votes.getOrderedRejecters().Count() > p.votes.endorsedBy.Count():
 		return 0
 	case p.widenAtMs == 0:
 		return missingCount - 1

@@ -7,8 +7,12 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// lastVersion3AttemptField is the highest field number that pb.Attempt had in versions 2 and 3.
-const lastVersion3AttemptField = 8
+const (
+	// lastVersion3AttemptField is the highest field number that pb.Attempt had in versions 2 and 3.
+	lastVersion3AttemptField = 8
+	// lastVersion5BallotField is the highest field number that pb.Ballot had in versions 2 to 5.
+	lastVersion5BallotField = 15
+)
 
 func hasVersion4Field(attempt *pb.Attempt) bool {
 	for field := range attempt.ProtoReflect().Range {
@@ -19,12 +23,22 @@ func hasVersion4Field(attempt *pb.Attempt) bool {
 	return attempt.GetSignedProposal().GetProposal().GetCaller() != ""
 }
 
-// skipVersion4Ballots returns the batch that a block of an earlier version decoded to. A faulty validator may have ordered
-// an attempt with a later field, which then made its whole ballot malformed.
-func (l *Ledger) skipVersion4Ballots(batch *Batch) *Batch {
+func hasVersion6Field(body *pb.Ballot) bool {
+	for field := range body.ProtoReflect().Range {
+		if field.Number() > lastVersion5BallotField {
+			return true
+		}
+	}
+	return false
+}
+
+// skipLaterBallots returns the batch that a block before version 6 decoded to. A faulty validator may have ordered
+// a ballot or an attempt with a later field, which then made its whole ballot malformed.
+func (l *Ledger) skipLaterBallots(batch *Batch) *Batch {
 	var kept []*pb.SignedBallot
 	for _, record := range batch.Ballots {
-		if !slices.ContainsFunc(record.Ballot.GetAttempts(), hasVersion4Field) {
+		hasLaterAttempt := !l.getRules().ValidatesClaims && slices.ContainsFunc(record.Ballot.GetAttempts(), hasVersion4Field)
+		if !hasLaterAttempt && !hasVersion6Field(record.Ballot) {
 			kept = append(kept, record.Signed)
 		}
 	}

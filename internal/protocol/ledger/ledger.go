@@ -88,6 +88,8 @@ type ledgerState struct {
 	cooldown    cooldown
 	archive     archiveState
 	positions   positionTable
+	// rationaleBlocks holds the blocks that have a pending batch of rationales, in ascending order of height.
+	rationaleBlocks []*rationaleBlock
 
 	// proposals holds the pending and the dormant proposals by idempotency key.
 	proposals     map[signing.Digest]*proposal
@@ -136,6 +138,8 @@ type Result struct {
 	// Widened lists available attempts that further validators must now judge.
 	Widened []signing.Digest
 	Panels  PanelActivity
+	// Rationales reports the batches of rationales.
+	Rationales RationaleActivity
 	// DroppedPanels holds, by idempotency key, the panel number of each proposal that the end of the epoch has dropped.
 	DroppedPanels map[signing.Digest]uint32
 	// Snapshot is set if the block made one.
@@ -230,14 +234,17 @@ func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	previousVersion := l.getRulesVersion()
 	l.header, l.result = header, result
 	l.selectCommitRules()
-	if !l.getRules().ValidatesClaims {
-		batch = l.skipVersion4Ballots(batch)
+	if !l.getRules().IsVersion6 {
+		batch = l.skipLaterBallots(batch)
 	}
 
 	previousTimeMs, previousSteadyMs := l.timeMs, l.steadyMs
 	l.advanceTime(batch)
 	if previousVersion < l.getRulesVersion() {
 		l.markVotingChanged() // irrelevantCount, which snapshots omit, holds only for the rules that computed it.
+	}
+	if previousVersion < version6 && l.getRules().IsVersion6 {
+		l.archive.rationales.moveToBuckets()
 	}
 	l.markInheritedResolutions()
 	l.markUpgradeSequence()
@@ -247,7 +254,9 @@ func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	if l.preparedBatch != batch || previousVersion < l.getRulesVersion() || len(result.Entries) > 0 || len(result.Closed) > 0 {
 		l.stageStatements(batch)
 	}
+	l.admitRationales(batch, l.steadyMs-previousSteadyMs)
 	l.applyStatements()
+	l.settleRationales(batch)
 	l.recordAcknowledgers()
 	l.admitAttempts(batch)
 	l.fireTimers()
@@ -255,6 +264,7 @@ func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	l.anticipateExclusions(l.steadyMs - previousSteadyMs)
 	l.evaluateChanged()
 	l.advanceDrain()
+	l.closeRationales()
 	l.applyClaims(batch)
 	l.retainWindows()
 	l.applyAcknowledgements(batch)

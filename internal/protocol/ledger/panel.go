@@ -51,6 +51,13 @@ func (s *stage) asksValidator(validator int) bool {
 	return s.panel == nil || s.panel.Stages[s.stageIndex].Members.Contains(validator)
 }
 
+func (l *Ledger) getAskedValidators(p *proposal) validatorset.Set {
+	if p.panel == nil {
+		return validatorset.NewRange(len(l.validators))
+	}
+	return p.panel.Stages[p.stageIndex].Members
+}
+
 // GetPanel returns the panel of the attempt's proposal, or nil.
 func (a *Attempt) GetPanel() *policy.Panel { return a.proposal.panel }
 
@@ -75,8 +82,9 @@ func (l *Ledger) GetWaivedLineage(source *genesis.Domain) string {
 // updateStage widens an undecided proposal if the validators that are asked can no longer decide it, or are late.
 // It returns how many further endorsements would give it nothing to do.
 func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount int) {
-	rule, votes, voters := p.domain.Rule, &p.votes, p.votes.getVoters()
-	valid := policy.Tally{Endorsers: tally.Endorsers, Rejecters: votes.rejectedBy, WaivedLineage: tally.WaivedLineage}
+	rule, votes, rejecters := p.domain.Rule, &p.votes, p.votes.getOrderedRejecters()
+	voters := votes.getVoters().Union(rejecters)
+	valid := policy.Tally{Endorsers: tally.Endorsers, Rejecters: rejecters, WaivedLineage: tally.WaivedLineage}
 	expected := valid
 	expected.Endorsers, expected.Outstanding = votes.endorsedBy, l.awaited.Subtract(l.outage.unusable).Subtract(voters)
 	afterOutage := expected
@@ -92,7 +100,7 @@ func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount i
 		case l.isPastJudgeTimeout(p):
 			l.widenProposal(p, len(p.panel.Stages)-1)
 		case rule.MayCommit(current, valid) && !p.mayCommitWithoutSilentMembers(tally),
-			!mayCommitLater && !rule.MayCommit(current, expected) && votes.rejectedBy.Count() <= votes.endorsedBy.Count() && rule.MayCommit(current, afterOutage):
+			!mayCommitLater && !rule.MayCommit(current, expected) && rejecters.Count() <= votes.endorsedBy.Count() && rule.MayCommit(current, afterOutage):
 			// Every later stage would wait for the same validators: a slow lineage without a minimum, or unresponsive ones.
 			l.setWideningTimer(p, 0)
 			return 0
@@ -126,13 +134,14 @@ func (p *proposal) findNextStage(expected policy.Tally, isLate bool) int {
 
 // mayBeDecided reports whether the outstanding members of the proposal's stage can complete a commit, or a likely refusal.
 func (p *proposal) mayBeDecided(expected policy.Tally) bool {
-	rule, current, rejectedBy := p.domain.Rule, p.panel.Stages[p.stageIndex], p.votes.rejectedBy
+	rule, current, rejectedBy := p.domain.Rule, p.panel.Stages[p.stageIndex], p.votes.getOrderedRejecters()
 	return rule.MayCommit(current, expected) || rejectedBy.Count() > p.votes.endorsedBy.Count() &&
 		rule.SumWeight(rejectedBy.Union(current.Members.Intersect(expected.Outstanding))) > rule.TotalWeight-rule.Threshold
 }
 
 // widenProposal restarts the judge timeout and the deadline, so that a slow lineage is heard in the new stage too.
 func (l *Ledger) widenProposal(p *proposal, stageIndex int) {
+	l.grantRationaleBytes(p.panel.Stages[stageIndex].Members.Subtract(l.getAskedValidators(p)))
 	p.stageIndex, p.widenedAtMs = stageIndex, max(l.evidenceMs, 1)
 	l.setWideningTimer(p, 0)
 	p.availableAtMs = p.domain.voteMs

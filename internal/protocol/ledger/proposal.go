@@ -44,8 +44,10 @@ func (a *Attempt) NeedsVoteOf(validator int) bool {
 	return a.proposal.recordsVotes() && !a.proposal.votes.excluded.Contains(validator)
 }
 
-// GetVerdict returns the validator's ordered verdict on the attempt's proposal, or VERDICT_UNSPECIFIED.
-func (a *Attempt) GetVerdict(validator int) pb.Verdict { return a.proposal.votes.getVerdict(validator) }
+// GetVerdict returns the validator's ordered verdict on the attempt's proposal, deferred or not, or VERDICT_UNSPECIFIED.
+func (a *Attempt) GetVerdict(validator int) pb.Verdict {
+	return a.proposal.votes.getOrderedVerdict(validator)
+}
 
 // ListUnconfirmed returns the citations that are not yet valid and that the validator has neither cited nor confirmed.
 // Those of rejections come first.
@@ -193,7 +195,7 @@ func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 	}
 	isPenalized = isPenalized && !p.hasObjectionCheck()
 	hasStandingApproval := p.mayHaveStandingApproval()
-	p.attempts, p.available = nil, nil
+	p.attempts, p.available, p.votes.deferred.attachments = nil, nil, nil
 	p.canaryOrder.remove()
 	p.voteTimer.remove()
 	l.setConfirmationTimer(p, 0)

@@ -38,6 +38,9 @@ type rationaleState struct {
 	authors map[string]*rationaleAuthor
 	// unsealed is in ascending order of height. Its elements are never modified.
 	unsealed []*pb.RationaleBundle
+	// buckets holds, from version 6 on, the encodings of unsealed and of some bundles below sealedEndHeight.
+	buckets         []*rationaleBucket
+	sealedEndHeight uint64
 	// firstHeight is the first block with HasRationaleBundles, or 0.
 	firstHeight uint64
 	old         OldHistory
@@ -104,8 +107,11 @@ func (l *Ledger) HasRationaleAcknowledgement(validator int, bundle *pb.Rationale
 	})
 }
 
-// ListPendingRationaleRoots returns the shard roots of the candidates that count on the validator's shard.
+// ListPendingRationaleRoots returns the shard roots of the pending batches, and of the candidates that count on the validator's shard.
 func (l *Ledger) ListPendingRationaleRoots(validator int) (roots []signing.Digest) {
+	for pending := range l.ListPendingRationales() {
+		roots = append(roots, pending.ShardRoot)
+	}
 	authors := l.archive.rationales.authors
 	for _, name := range slices.Sorted(maps.Keys(authors)) {
 		for _, c := range authors[name].candidates {
@@ -229,8 +235,8 @@ func (l *Ledger) addRationaleHolder(validator int, name string, number uint64, r
 		durable := proto.CloneOf(author.candidates[position].bundle)
 		durable.Author, durable.Number = name, number
 		durable.Epoch, durable.Height = l.log.GetEpoch(), l.header.GetHeight()
-		*author = rationaleAuthor{lastDurable: durable, unsealedCount: author.unsealedCount + 1}
-		s.unsealed = append(s.unsealed, durable)
+		*author = rationaleAuthor{lastDurable: durable, unsealedCount: author.unsealedCount}
+		s.addUnsealed(durable, l.getRules().IsVersion6)
 	}
 }
 
@@ -256,18 +262,14 @@ func (l *Ledger) trackOldHistory() {
 	s.old.IsFinal = true
 }
 
-// removeSealed drops the bundles that became durable below endHeight.
-func (s *rationaleState) removeSealed(endHeight uint64) {
-	for ; len(s.unsealed) > 0 && s.unsealed[0].GetHeight() < endHeight; s.unsealed = s.unsealed[1:] {
-		s.authors[s.unsealed[0].GetAuthor()].unsealedCount--
-	}
-}
-
-func (s *rationaleState) buildState() *pb.RationaleState {
+func (s *rationaleState) buildState(hasBuckets bool) *pb.RationaleState {
 	if s.firstHeight == 0 {
 		return nil
 	}
 	state := &pb.RationaleState{Unsealed: s.unsealed, FirstHeight: s.firstHeight, OldLogSize: s.old.LogSize, HasOldProposals: !s.old.IsFinal, ConvertedValidators: s.convertedNames}
+	if hasBuckets {
+		state.Unsealed, state.SealedEndHeight = nil, s.sealedEndHeight
+	}
 	for _, name := range slices.Sorted(maps.Keys(s.authors)) {
 		author := &pb.RationaleAuthor{Name: name, LastDurable: s.authors[name].lastDurable}
 		for _, c := range s.authors[name].candidates {
@@ -281,7 +283,8 @@ func (s *rationaleState) buildState() *pb.RationaleState {
 func restoreRationaleState(state *pb.RationaleState, bitmaps *bitmapDecoder) rationaleState {
 	s := rationaleState{
 		unsealed: slices.Clip(state.GetUnsealed()), firstHeight: state.GetFirstHeight(), convertedNames: state.GetConvertedValidators(),
-		old: OldHistory{LogSize: state.GetOldLogSize(), IsFinal: state != nil && !state.GetHasOldProposals()},
+		sealedEndHeight: state.GetSealedEndHeight(),
+		old:             OldHistory{LogSize: state.GetOldLogSize(), IsFinal: state != nil && !state.GetHasOldProposals()},
 	}
 	for _, saved := range state.GetAuthors() {
 		author := s.ensureAuthor(saved.GetName())

@@ -100,6 +100,9 @@ func (l *Ledger) restoreState(state *pb.SnapshotState, buckets []bucket) (err er
 	if err := errors.Join(l.restoreBuckets(state, buckets), l.restoreMonitors(state.GetDriftMonitors()), l.restoreOutages(state.GetOutage())); err != nil {
 		return err
 	}
+	if err := l.restoreRationaleBlocks(state.GetRationaleBlocks()); err != nil {
+		return err
+	}
 	var attempts []*Attempt
 	for number, message := range state.GetProposals() {
 		restored, err := l.restoreProposal(message)
@@ -145,6 +148,10 @@ func (l *Ledger) restoreClocks(state *pb.SnapshotState) error {
 			orderedAtMs: validator.GetOrderedAtLedgerTimeMs(), orderedAtSteadyMs: validator.GetOrderedAtSteadyClockMs(),
 			isBehind: validator.GetClockBehind(), actionPrefix: validator.GetActionPrefix(),
 			wideningState: wideningState{voteLatencySumMs: validator.GetVoteLatencySumMs(), wideningUsage: validator.GetWideningUsage()},
+			rationales: rationaleAccount{
+				sequence: validator.GetRationaleSequence(), usageBytes: validator.GetRationaleUsageBytes(),
+				convertedBytes: validator.GetConvertedRationaleBytes(),
+			},
 		}
 	}
 	l.updateResponsive()
@@ -155,7 +162,7 @@ func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error
 	expected := len(state.GetKeyBuckets()) + len(state.GetCooldownBuckets()) + len(state.GetPositionBuckets()) +
 		len(state.GetResolutionBuckets()) + len(state.GetCooldownSummaries()) + len(state.GetAuthorizationBuckets()) +
 		len(state.GetFootprintBuckets()) + len(state.GetOpenWriteBuckets()) + len(state.GetWriteBuckets()) + len(state.GetCitedItemBuckets()) +
-		len(state.GetUnreportedWriteBuckets()) + len(state.GetExecutionBuckets())
+		len(state.GetUnreportedWriteBuckets()) + len(state.GetExecutionBuckets()) + len(state.GetRationaleBuckets())
 	if len(buckets) != expected {
 		return fmt.Errorf("index lists %d bucket parts, expected %d", len(buckets), expected)
 	}
@@ -175,6 +182,7 @@ func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error
 		{state.GetOpenWriteBuckets(), l.conflicts.openWrites.restoreBucket},
 		{state.GetWriteBuckets(), l.conflicts.history.restoreBucket},
 		{state.GetExecutionBuckets(), l.executions.restoreBucket},
+		{state.GetRationaleBuckets(), l.archive.rationales.restoreBucket},
 	} {
 		for _, message := range table.messages {
 			buckets[0].openedAtMs, buckets[0].usedAtMs, buckets[0].usedAtSteadyMs = message.GetOpenedAtMs(), message.GetUsedAtMs(), message.GetUsedAtSteadyClockMs()
@@ -224,6 +232,9 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	p.votes.restoreMessage(message.GetVotes(), bitmaps)
 	p.votes.excluded, p.failureNotices = bitmaps.decodeSet(message.GetExcluded()), bitmaps.decodeSet(message.GetFailureNotices())
 	p.retryNotices, p.graceEndMs = bitmaps.decodeSet(message.GetRetryNotices()), message.GetGraceEndMs()
+	if err := l.restoreDeferredVotes(p, message, bitmaps); err != nil {
+		return nil, err
+	}
 	for _, source := range message.GetRefutations() {
 		if int(source.GetRejecter()) >= len(l.validators) {
 			return nil, fmt.Errorf("refutation names validator %d, but there are %d validators", source.GetRejecter(), len(l.validators))

@@ -169,6 +169,9 @@ func (l *Ledger) encodeParts() *encodedState {
 	for _, b := range l.executions.listBuckets() {
 		addBucket(&state.ExecutionBuckets, b)
 	}
+	for _, b := range l.archive.rationales.buckets {
+		addBucket(&state.RationaleBuckets, &b.bucket)
+	}
 	return &encodedState{stateParts: l.encodeState(state), bucketParts: buckets}
 }
 
@@ -191,14 +194,15 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 		}
 		state.Configurations = append(state.Configurations, message)
 	}
-	state.Archive = l.buildArchiveState()
+	state.Archive, state.RationaleBlocks = l.buildArchiveState(), l.buildRationaleBlocks()
 	state.Authorizations, state.RedactedItems, state.RedactedBundles = l.authorizations.AuthorizationState, l.redactedItems, l.redactedBundles
 	for _, validator := range l.validators {
 		state.Validators = append(state.Validators, &pb.SnapshotValidator{
 			Sequence: validator.sequence, TimestampMs: validator.timestampMs,
 			OrderedAtLedgerTimeMs: validator.orderedAtMs, OrderedAtSteadyClockMs: validator.orderedAtSteadyMs,
 			ClockBehind: validator.isBehind, VoteLatencySumMs: validator.voteLatencySumMs, WideningUsage: validator.wideningUsage,
-			ActionPrefix: validator.actionPrefix,
+			ActionPrefix: validator.actionPrefix, RationaleSequence: validator.rationales.sequence,
+			RationaleUsageBytes: validator.rationales.usageBytes, ConvertedRationaleBytes: validator.rationales.convertedBytes,
 		})
 	}
 	return state
@@ -281,5 +285,6 @@ func (p *proposal) writeMessage(w *wire.Writer) {
 	w.WriteSet(23, &p.retryNotices)
 	w.WriteUint64(24, uint64(p.graceEndMs))
 	w.WriteBool(25, p.isBeyondAttemptLimit)
+	p.votes.deferred.writeFields(w)
 	w.EndMessage(proposalStart)
 }

@@ -51,9 +51,9 @@ func (l *Ledger) stageStatements(batch *Batch) {
 	s := &l.staged
 	s.discardChanges()
 	s.hasFurtherObjections = l.getRules().HasFurtherObjections
-	for _, record := range batch.Ballots {
-		if record.IsValid {
-			s.columns.addBallot(record.Ballot, &l.positions, l.attempts)
+	for index := range batch.Ballots {
+		if record := &batch.Ballots[index]; record.IsValid {
+			s.columns.addBallot(record, &l.positions, l.attempts)
 		}
 	}
 	s.preloadState()
@@ -155,12 +155,13 @@ func (s *stagedStatements) tallyVotes(staged *stagedVotes) {
 	table := &staged.table
 	*table, staged.proposal.stagedNumber = staged.proposal.votes, 0
 	table.rows, table.abstentions = append(s.workingRows[:0], table.rows...), slices.Clone(table.abstentions)
+	table.deferred.abstentions, table.deferred.attachments = slices.Clone(table.deferred.abstentions), slices.Clone(table.deferred.attachments)
 	clear(s.rowCache.citations[:])
 	indexes := s.voteIndexes[staged.voteEnd-staged.voteCount : staged.voteEnd]
 	s.preloadVotes(indexes)
 	for _, index := range indexes {
 		vote := &s.columns.votes[index]
-		if table.applyVote(int(vote.validator), &vote.IndexedVote, &s.columns.index, &s.rowCache, s.hasFurtherObjections) {
+		if table.applyVote(vote, &s.columns.index, &s.rowCache, s.hasFurtherObjections) {
 			staged.isChanged = true
 		}
 		for _, confirmation := range s.columns.index.GetConfirmations(&vote.IndexedVote) {
@@ -215,6 +216,7 @@ func (l *Ledger) applyStatements() {
 			staged.table.rows = append(p.votes.rows[:0], staged.table.rows...)
 		}
 		p.votes = staged.table
+		l.attachVotes(p)
 		l.applyRefutations(p, staged.refutations)
 		if l.getRules().ExtendsBacklogs {
 			l.applyNotices(p, &staged.retryNotices, &staged.failureNotices)
@@ -245,6 +247,7 @@ func (l *Ledger) markAvailable(attempt *Attempt) {
 	if p.recordsVotes() {
 		p.availableAtMs = p.domain.voteMs
 		p.voteTimer.moveTo(&p.domain.judgeTimers, p)
+		l.grantRationaleBytes(l.getAskedValidators(p))
 	}
 	l.markChanged(p)
 }

@@ -5,6 +5,9 @@ import "github.com/pilgrim-cloud/declog/internal/protocol/rules"
 // version2 is the earliest version that this package executes. Package version1 executes earlier blocks.
 const version2 = 2
 
+// version6 is the first version with batches of rationales.
+const version6 = 6
+
 // getRulesVersion returns the version of the block that is being executed, or else of the last executed one.
 func (l *Ledger) getRulesVersion() uint32 { return max(l.header.GetVersion(), version2) }
 

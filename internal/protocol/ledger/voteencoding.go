@@ -14,15 +14,7 @@ import (
 // writeMessage encodes the table as a pb.VoteTable, for an entry or a snapshot.
 func (t *voteTable) writeMessage(w *wire.Writer, field protowire.Number) {
 	tableStart := w.BeginMessage(field)
-	w.WriteSet(1, &t.endorsedBy)
-	w.WriteSet(2, &t.rejectedBy)
-	for index := range t.abstentions {
-		row, rowStart := &t.abstentions[index], w.BeginMessage(3)
-		w.WriteUint64(1, uint64(row.reason))
-		w.WriteUint64(2, uint64(row.missingObligation))
-		w.WriteSet(3, &row.validators)
-		w.EndMessage(rowStart)
-	}
+	t.writeVerdicts(w)
 	for _, row := range t.listRows() {
 		key, rowStart := row.getKey(), w.BeginMessage(4)
 		w.WriteUint64(1, uint64(key.getVerdict()))
@@ -35,15 +27,53 @@ func (t *voteTable) writeMessage(w *wire.Writer, field protowire.Number) {
 		w.WriteBytes(4, bytes.TrimRight(row.getConfirmedBy(), "\x00"))
 		w.EndMessage(rowStart)
 	}
+	w.WriteSet(5, &t.repeatedBy)
 	w.EndMessage(tableStart)
+}
+
+// writeVerdicts encodes the first three fields of a pb.VoteTable.
+func (v *verdicts) writeVerdicts(w *wire.Writer) {
+	w.WriteSet(1, &v.endorsedBy)
+	w.WriteSet(2, &v.rejectedBy)
+	for index := range v.abstentions {
+		row, rowStart := &v.abstentions[index], w.BeginMessage(3)
+		w.WriteUint64(1, uint64(row.reason))
+		w.WriteUint64(2, uint64(row.missingObligation))
+		w.WriteSet(3, &row.validators)
+		w.EndMessage(rowStart)
+	}
+}
+
+func decodeVerdicts(table *pb.VoteTable, bitmaps *bitmapDecoder) verdicts {
+	v := verdicts{endorsedBy: bitmaps.decodeSet(table.GetEndorsedBy()), rejectedBy: bitmaps.decodeSet(table.GetRejectedBy())}
+	for _, row := range table.GetAbstentions() {
+		v.abstentions = append(v.abstentions, abstention{
+			reason: row.GetReason(), missingObligation: row.GetMissingObligation(), validators: bitmaps.decodeSet(row.GetValidators()),
+		})
+	}
+	return v
+}
+
+// writeFields encodes the fields of a pb.SnapshotProposal that hold the deferred votes.
+func (d *deferredVotes) writeFields(w *wire.Writer) {
+	if d.getVoters().IsEmpty() {
+		return
+	}
+	tableStart := w.BeginMessage(26)
+	d.writeVerdicts(w)
+	w.EndMessage(tableStart)
+	for index := range d.attachments {
+		attached, start := &d.attachments[index], w.BeginMessage(27)
+		w.WriteUint64(1, attached.height)
+		w.WriteUint64(2, uint64(attached.ordinal))
+		w.WriteSet(3, &attached.voters)
+		w.EndMessage(start)
+	}
 }
 
 // restoreMessage fills an empty table from the result of writeMessage.
 func (t *voteTable) restoreMessage(table *pb.VoteTable, bitmaps *bitmapDecoder) {
-	t.endorsedBy, t.rejectedBy = bitmaps.decodeSet(table.GetEndorsedBy()), bitmaps.decodeSet(table.GetRejectedBy())
-	for _, row := range table.GetAbstentions() {
-		t.abstentions = append(t.abstentions, abstention{reason: row.GetReason(), missingObligation: row.GetMissingObligation(), validators: bitmaps.decodeSet(row.GetValidators())})
-	}
+	t.verdicts, t.repeatedBy = decodeVerdicts(table, bitmaps), bitmaps.decodeSet(table.GetRepeatedBy())
 	for _, row := range table.GetCitations() {
 		source := row.GetCitation()
 		location := []byte(source.GetLocation())

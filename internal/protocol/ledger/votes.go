@@ -23,9 +23,18 @@ type voteTable struct {
 	// excluded holds the validators that were quarantined at any time since the admission.
 	excluded validatorset.Set
 
-	endorsedBy, rejectedBy validatorset.Set
+	// verdicts holds the votes that count. The citations also include those of deferred votes.
+	verdicts
 	citationTable
-	abstentions []abstention
+	deferred deferredVotes
+	// repeatedBy is that of pb.VoteTable.
+	repeatedBy validatorset.Set
+}
+
+// verdicts holds at most one vote of each validator, without its citations.
+type verdicts struct {
+	endorsedBy, rejectedBy validatorset.Set
+	abstentions            []abstention
 }
 
 type abstention struct {
@@ -40,21 +49,25 @@ func (a abstention) isJudgeFailure() bool {
 
 // applyVote applies the vote and the confirmations of a statement, and reports whether they can affect the
 // proposal's evaluation.
-func (t *voteTable) applyVote(validator int, vote *ballot.IndexedVote, index *ballot.Index, cache *rowCache, hasFurtherObjections bool) (isChanged bool) {
+func (t *voteTable) applyVote(vote *columnVote, index *ballot.Index, cache *rowCache, hasFurtherObjections bool) (isChanged bool) {
+	validator := int(vote.validator)
 	if t.excluded.Contains(validator) {
 		return false
 	}
-	if verdict := vote.GetVerdict(); verdict != pb.Verdict_VERDICT_UNSPECIFIED && !t.endorsedBy.Contains(validator) && !t.rejectedBy.Contains(validator) {
-		if verdict == pb.Verdict_VERDICT_ABSTAIN {
-			isChanged = t.applyAbstention(validator, vote)
-		} else if citations := index.GetCitations(vote); (hasFurtherObjections || verdict == pb.Verdict_VERDICT_ENDORSE || len(citations) == 1) &&
-			t.applyVerdict(validator, verdict, citations) {
+	switch verdict := vote.GetVerdict(); {
+	case verdict == pb.Verdict_VERDICT_UNSPECIFIED:
+	case t.hasFinalVerdict(validator) || t.deferred.hasFinalVerdict(validator):
+		isChanged = verdict == t.getOrderedVerdict(validator) && t.repeatVote(validator, vote.ordinal)
+	case verdict == pb.Verdict_VERDICT_ABSTAIN:
+		isChanged = t.applyAbstention(vote)
+	default:
+		citations := index.GetCitations(&vote.IndexedVote)
+		if (hasFurtherObjections || verdict == pb.Verdict_VERDICT_ENDORSE || len(citations) == 1) && t.hasValidForm(verdict, citations) {
 			t.addCitations(validator, citations, index, cache)
-			t.irrelevantCount--
-			isChanged = verdict == pb.Verdict_VERDICT_REJECT || t.irrelevantCount < 0
+			isChanged = t.applyVerdict(validator, verdict, vote.ordinal)
 		}
 	}
-	for _, citation := range index.GetConfirmations(vote) {
+	for _, citation := range index.GetConfirmations(&vote.IndexedVote) {
 		_, row := t.findRow(resolveCitation(citation, index))
 		if row != nil && !row.getCitedBy().hasValidator(validator) && !row.getConfirmedBy().hasValidator(validator) {
 			row.getConfirmedBy().addValidator(validator)
@@ -71,6 +84,8 @@ func (t *voteTable) excludeValidators(validators validatorset.Set) {
 		t.endorsedBy.Remove(validator)
 		t.rejectedBy.Remove(validator)
 		t.removeAbstention(validator)
+		t.deferred.removeVote(validator)
+		t.repeatedBy.Remove(validator)
 		for _, row := range t.listRows() {
 			row.getCitedBy().removeValidator(validator)
 			row.getConfirmedBy().removeValidator(validator)
@@ -78,23 +93,45 @@ func (t *voteTable) excludeValidators(validators validatorset.Set) {
 	}
 }
 
-// applyVerdict ignores an endorsement or a rejection whose form could not pass the justification check.
-func (t *voteTable) applyVerdict(validator int, verdict pb.Verdict, citations []ballot.IndexedCitation) bool {
+// hasValidForm is false for an endorsement or a rejection whose form could not pass the justification check.
+func (t *voteTable) hasValidForm(verdict pb.Verdict, citations []ballot.IndexedCitation) bool {
 	if verdict == pb.Verdict_VERDICT_ENDORSE {
-		if len(citations) != int(t.obligationCount) || slices.ContainsFunc(citations, func(c ballot.IndexedCitation) bool { return c.GetItem() == 0 }) {
-			return false
-		}
-		t.endorsedBy.Add(validator)
+		lacksItem := func(citation ballot.IndexedCitation) bool { return citation.GetItem() == 0 }
+		return len(citations) == int(t.obligationCount) && !slices.ContainsFunc(citations, lacksItem)
+	}
+	return len(citations) > 0 && t.hasValidObjections(citations)
+}
+
+// applyVerdict records a validator's first endorsement or rejection. Its result is that of applyVote.
+func (t *voteTable) applyVerdict(validator int, verdict pb.Verdict, ordinal uint16) (isChanged bool) {
+	// A deferred abstention is a dissent, which the evaluation reads.
+	if isChanged = len(t.deferred.abstentions) > 0 && t.deferred.findAbstention(validator) >= 0; isChanged {
+		t.deferred.removeVote(validator)
+	}
+	if ordinal != 0 {
+		t.deferred.addFinalVerdict(validator, verdict)
+		t.deferred.attachVote(validator, ordinal)
 	} else {
-		if len(citations) == 0 || !t.hasValidObjections(citations) {
-			return false
-		}
-		t.rejectedBy.Add(validator)
+		t.addFinalVerdict(validator, verdict)
+		t.irrelevantCount--
+		isChanged = isChanged || t.irrelevantCount < 0
 	}
-	if len(t.abstentions) > 0 {
-		t.removeAbstention(validator)
+	return isChanged || verdict == pb.Verdict_VERDICT_REJECT
+}
+
+func (v *verdicts) hasFinalVerdict(validator int) bool {
+	return v.endorsedBy.Contains(validator) || v.rejectedBy.Contains(validator)
+}
+
+func (v *verdicts) addFinalVerdict(validator int, verdict pb.Verdict) {
+	if verdict == pb.Verdict_VERDICT_ENDORSE {
+		v.endorsedBy.Add(validator)
+	} else {
+		v.rejectedBy.Add(validator)
 	}
-	return true
+	if len(v.abstentions) > 0 {
+		v.removeAbstention(validator)
+	}
 }
 
 // hasValidObjections reports whether the citations of a rejection have existing obligations, and distinct pairs of obligation and item.
@@ -111,22 +148,37 @@ func (t *voteTable) hasValidObjections(citations []ballot.IndexedCitation) bool 
 
 // applyAbstention keeps a validator's first abstention, except that the judge's own answer replaces a failure to get one.
 // The result therefore does not depend on how often, or in which order, the validator's ballots are ordered.
-func (t *voteTable) applyAbstention(validator int, vote *ballot.IndexedVote) bool {
+func (t *voteTable) applyAbstention(vote *columnVote) (isChanged bool) {
+	validator, latest := int(vote.validator), &t.verdicts
 	reason, missingObligation := vote.GetAbstention()
 	if reason == pb.AbstentionReason_ABSTENTION_REASON_UNSPECIFIED || pb.AbstentionReason_name[int32(reason)] == "" || missingObligation > t.obligationCount {
 		return false
 	}
-	if index := t.findAbstention(validator); index >= 0 && (!isAwaitingJudge(t.abstentions[index].reason) || isAwaitingJudge(reason)) {
-		return false
+	if t.deferred.findAbstention(validator) >= 0 {
+		latest = &t.deferred.verdicts
 	}
-	t.removeAbstention(validator)
-	index := slices.IndexFunc(t.abstentions, func(a abstention) bool { return a.reason == reason && a.missingObligation == missingObligation })
-	if index < 0 {
-		index = len(t.abstentions)
-		t.abstentions = append(t.abstentions, abstention{reason: reason, missingObligation: missingObligation})
+	if index := latest.findAbstention(validator); index >= 0 {
+		if first := &latest.abstentions[index]; !isAwaitingJudge(first.reason) || isAwaitingJudge(reason) {
+			return first.reason == reason && first.missingObligation == missingObligation && t.repeatVote(validator, vote.ordinal)
+		}
 	}
-	t.abstentions[index].validators.Add(validator)
+	if t.deferred.removeVote(validator); vote.ordinal != 0 {
+		t.deferred.setAbstention(validator, reason, missingObligation)
+		t.deferred.attachVote(validator, vote.ordinal)
+	} else {
+		t.setAbstention(validator, reason, missingObligation)
+	}
 	return true
+}
+
+func (v *verdicts) setAbstention(validator int, reason pb.AbstentionReason, missingObligation uint32) {
+	v.removeAbstention(validator)
+	index := slices.IndexFunc(v.abstentions, func(a abstention) bool { return a.reason == reason && a.missingObligation == missingObligation })
+	if index < 0 {
+		index = len(v.abstentions)
+		v.abstentions = append(v.abstentions, abstention{reason: reason, missingObligation: missingObligation})
+	}
+	v.abstentions[index].validators.Add(validator)
 }
 
 // isAwaitingJudge reports whether a verdict may still follow an abstention for this reason.
@@ -135,68 +187,79 @@ func isAwaitingJudge(reason pb.AbstentionReason) bool {
 		reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE
 }
 
-func (t *voteTable) findAbstention(validator int) int {
-	return slices.IndexFunc(t.abstentions, func(a abstention) bool { return a.validators.Contains(validator) })
+func (v *verdicts) findAbstention(validator int) int {
+	return slices.IndexFunc(v.abstentions, func(a abstention) bool { return a.validators.Contains(validator) })
 }
 
-func (t *voteTable) removeAbstention(validator int) {
-	if index := t.findAbstention(validator); index >= 0 {
-		if t.abstentions[index].validators.Remove(validator); t.abstentions[index].validators.IsEmpty() {
-			t.abstentions = slices.Delete(t.abstentions, index, index+1)
+func (v *verdicts) removeAbstention(validator int) {
+	if index := v.findAbstention(validator); index >= 0 {
+		if v.abstentions[index].validators.Remove(validator); v.abstentions[index].validators.IsEmpty() {
+			v.abstentions = slices.Delete(v.abstentions, index, index+1)
 		}
 	}
 }
 
-func (t *voteTable) getVerdict(validator int) pb.Verdict {
+func (v *verdicts) getVerdict(validator int) pb.Verdict {
 	switch {
-	case t.endorsedBy.Contains(validator):
+	case v.endorsedBy.Contains(validator):
 		return pb.Verdict_VERDICT_ENDORSE
-	case t.rejectedBy.Contains(validator):
+	case v.rejectedBy.Contains(validator):
 		return pb.Verdict_VERDICT_REJECT
-	case t.findAbstention(validator) >= 0:
+	case v.findAbstention(validator) >= 0:
 		return pb.Verdict_VERDICT_ABSTAIN
 	default:
 		return pb.Verdict_VERDICT_UNSPECIFIED
 	}
 }
 
-// getAnswered returns the validators from which no further verdict is expected.
+// getAnswered returns the validators from which no further verdict is expected. A deferred vote is no answer yet.
 func (t *voteTable) getAnswered() validatorset.Set {
-	answered := t.endorsedBy.Union(t.rejectedBy).Union(t.excluded)
-	for _, row := range t.abstentions {
-		if !isAwaitingJudge(row.reason) {
-			answered = answered.Union(row.validators)
-		}
-	}
-	return answered
+	return t.getDissenters().Union(t.endorsedBy).Union(t.excluded)
 }
 
 // getDissenters returns the validators whose final answer is no endorsement.
-func (t *voteTable) getDissenters() validatorset.Set {
-	return t.getAnswered().Subtract(t.endorsedBy).Subtract(t.excluded)
+func (v *verdicts) getDissenters() validatorset.Set {
+	dissenters := v.rejectedBy
+	for index := range v.abstentions {
+		if row := &v.abstentions[index]; !isAwaitingJudge(row.reason) {
+			dissenters.AddAll(&row.validators)
+		}
+	}
+	return dissenters
 }
 
+// findValidVoters disregards the deferred votes, so the entry's table gives the same result.
 func (t *voteTable) findValidVoters() (endorsers, rejecters validatorset.Set) {
+	return t.findValidVotersWithout(t.deferred.endorsedBy.Union(t.deferred.rejectedBy))
+}
+
+func (t *voteTable) findValidVotersWithout(omitted validatorset.Set) (endorsers, rejecters validatorset.Set) {
 	supports := make([]policy.CitationSupport, 0, typicalCitationCount)
 	for _, row := range t.listRows() {
 		supports = append(supports, policy.CitationSupport{})
-		row.decodeSupport(&supports[len(supports)-1])
+		support := &supports[len(supports)-1]
+		row.decodeSupport(support)
+		support.CitedBy = support.CitedBy.Subtract(omitted)
 	}
-	return policy.FindValidVoters(t.endorsedBy, t.rejectedBy, supports, int(t.obligationCount), t.byzantineCount)
+	endorsers, rejecters = t.endorsedBy.Union(t.deferred.endorsedBy).Subtract(omitted), t.getOrderedRejecters().Subtract(omitted)
+	return policy.FindValidVoters(endorsers, rejecters, supports, int(t.obligationCount), t.byzantineCount)
 }
 
-// hasDissent reports whether a rejection is valid, or whether so many validators have answered without an endorsement
+// hasDissent reports whether an ordered rejection is valid, or whether so many validators have answered without an endorsement
 // that one of them is honest. An abstention counts, because it can keep a lineage below its minimum.
 func (t *voteTable) hasDissent() bool {
-	_, rejecters := t.findValidVoters()
-	return !rejecters.IsEmpty() || t.getDissenters().Count() > t.byzantineCount
+	_, rejecters := t.findValidVotersWithout(validatorset.Set{})
+	return !rejecters.IsEmpty() || t.getOrderedDissenters().Count() > t.byzantineCount
 }
 
 func (t *voteTable) listUnconfirmed(validator int) []ballot.Confirmation {
 	var unconfirmed []ballot.Confirmation
 	for _, row := range t.listRows() {
 		var support policy.CitationSupport
-		if row.decodeSupport(&support); !support.IsConfirmed(t.byzantineCount) && !support.CitedBy.Union(support.ConfirmedBy).Contains(validator) {
+		row.decodeSupport(&support)
+		isSupporter := support.CitedBy.Union(support.ConfirmedBy).Contains(validator)
+		support.CitedBy = support.CitedBy.Intersect(t.endorsedBy.Union(t.rejectedBy))
+		if !isSupporter && !support.IsConfirmed(t.byzantineCount) {
 			unconfirmed = append(unconfirmed, row.buildConfirmation())
 		}
 	}

@@ -155,7 +155,9 @@ const (
 	EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT   EscalationReason = 5
 	// The votes would commit, but the evidence lacks an item for which the change was refused within the cooldown.
 	EscalationReason_ESCALATION_REASON_EVIDENCE_OMITTED EscalationReason = 20
-	EscalationReason_ESCALATION_REASON_SUSPENDED        EscalationReason = 6
+	// Since version 6. The votes would commit, but ordered rejections forbid it whose rationales were not durable at the deadline.
+	EscalationReason_ESCALATION_REASON_UNRECORDED_DISSENT EscalationReason = 30
+	EscalationReason_ESCALATION_REASON_SUSPENDED          EscalationReason = 6
 	// The votes would commit the change, but a restriction covers it.
 	EscalationReason_ESCALATION_REASON_RESTRICTED EscalationReason = 22
 	// The client, or an attestor that the policy relies on, was revoked while the proposal was pending, or a redaction left its rejections unconfirmed.
@@ -176,6 +178,7 @@ var (
 		4:  "ESCALATION_REASON_SHARE_BUDGET",
 		5:  "ESCALATION_REASON_ATTEMPT_LIMIT",
 		20: "ESCALATION_REASON_EVIDENCE_OMITTED",
+		30: "ESCALATION_REASON_UNRECORDED_DISSENT",
 		6:  "ESCALATION_REASON_SUSPENDED",
 		22: "ESCALATION_REASON_RESTRICTED",
 		7:  "ESCALATION_REASON_REVOKED",
@@ -183,18 +186,19 @@ var (
 		9:  "ESCALATION_REASON_LINEAGE_MINIMUM",
 	}
 	EscalationReason_value = map[string]int32{
-		"ESCALATION_REASON_UNSPECIFIED":      0,
-		"ESCALATION_REASON_UNCALIBRATED":     1,
-		"ESCALATION_REASON_LINEAGE_DISSENT":  2,
-		"ESCALATION_REASON_DEADLINE":         3,
-		"ESCALATION_REASON_SHARE_BUDGET":     4,
-		"ESCALATION_REASON_ATTEMPT_LIMIT":    5,
-		"ESCALATION_REASON_EVIDENCE_OMITTED": 20,
-		"ESCALATION_REASON_SUSPENDED":        6,
-		"ESCALATION_REASON_RESTRICTED":       22,
-		"ESCALATION_REASON_REVOKED":          7,
-		"ESCALATION_REASON_EPOCH_ENDED":      8,
-		"ESCALATION_REASON_LINEAGE_MINIMUM":  9,
+		"ESCALATION_REASON_UNSPECIFIED":        0,
+		"ESCALATION_REASON_UNCALIBRATED":       1,
+		"ESCALATION_REASON_LINEAGE_DISSENT":    2,
+		"ESCALATION_REASON_DEADLINE":           3,
+		"ESCALATION_REASON_SHARE_BUDGET":       4,
+		"ESCALATION_REASON_ATTEMPT_LIMIT":      5,
+		"ESCALATION_REASON_EVIDENCE_OMITTED":   20,
+		"ESCALATION_REASON_UNRECORDED_DISSENT": 30,
+		"ESCALATION_REASON_SUSPENDED":          6,
+		"ESCALATION_REASON_RESTRICTED":         22,
+		"ESCALATION_REASON_REVOKED":            7,
+		"ESCALATION_REASON_EPOCH_ENDED":        8,
+		"ESCALATION_REASON_LINEAGE_MINIMUM":    9,
 	}
 )
 
@@ -253,9 +257,15 @@ type Ballot struct {
 	// The validator waits for this ballot, so it counts as content even if it has none.
 	Urgent bool `protobuf:"varint,13,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// Encoded SignedClaim messages.
-	Claims        [][]byte `protobuf:"bytes,15,rep,name=claims,proto3" json:"claims,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Claims [][]byte `protobuf:"bytes,15,rep,name=claims,proto3" json:"claims,omitempty"` // The remaining fields exist since version 6. docs/reference/formats.md specifies their bytes.
+	// Announces a batch of rationales. The ballot's votes with a rationale digest count once that batch is durable.
+	RationaleBatch []byte `protobuf:"bytes,16,opt,name=rationale_batch,json=rationaleBatch,proto3" json:"rationale_batch,omitempty"`
+	// The ordered batches of which the validator has synced its shard.
+	RationaleAcknowledgements []byte `protobuf:"bytes,17,opt,name=rationale_acknowledgements,json=rationaleAcknowledgements,proto3" json:"rationale_acknowledgements,omitempty"`
+	// Encrypted rationales of this ballot's votes, which the block itself makes durable.
+	RationaleCiphertexts []byte `protobuf:"bytes,18,opt,name=rationale_ciphertexts,json=rationaleCiphertexts,proto3" json:"rationale_ciphertexts,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Ballot) Reset() {
@@ -389,6 +399,27 @@ func (x *Ballot) GetUrgent() bool {
 func (x *Ballot) GetClaims() [][]byte {
 	if x != nil {
 		return x.Claims
+	}
+	return nil
+}
+
+func (x *Ballot) GetRationaleBatch() []byte {
+	if x != nil {
+		return x.RationaleBatch
+	}
+	return nil
+}
+
+func (x *Ballot) GetRationaleAcknowledgements() []byte {
+	if x != nil {
+		return x.RationaleAcknowledgements
+	}
+	return nil
+}
+
+func (x *Ballot) GetRationaleCiphertexts() []byte {
+	if x != nil {
+		return x.RationaleCiphertexts
 	}
 	return nil
 }
@@ -1422,13 +1453,15 @@ func (x *Decision) GetCanaryOutcome() Outcome {
 	return Outcome_OUTCOME_UNSPECIFIED
 }
 
-// VoteTable holds the votes that were ordered before the decision. Each bytes field is a validator bitmap.
+// VoteTable holds the votes that counted at the decision. Each bytes field is a validator bitmap.
 type VoteTable struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	EndorsedBy    []byte                 `protobuf:"bytes,1,opt,name=endorsed_by,json=endorsedBy,proto3" json:"endorsed_by,omitempty"`
-	RejectedBy    []byte                 `protobuf:"bytes,2,opt,name=rejected_by,json=rejectedBy,proto3" json:"rejected_by,omitempty"`
-	Abstentions   []*AbstentionRow       `protobuf:"bytes,3,rep,name=abstentions,proto3" json:"abstentions,omitempty"`
-	Citations     []*CitationRow         `protobuf:"bytes,4,rep,name=citations,proto3" json:"citations,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	EndorsedBy  []byte                 `protobuf:"bytes,1,opt,name=endorsed_by,json=endorsedBy,proto3" json:"endorsed_by,omitempty"`
+	RejectedBy  []byte                 `protobuf:"bytes,2,opt,name=rejected_by,json=rejectedBy,proto3" json:"rejected_by,omitempty"`
+	Abstentions []*AbstentionRow       `protobuf:"bytes,3,rep,name=abstentions,proto3" json:"abstentions,omitempty"`
+	Citations   []*CitationRow         `protobuf:"bytes,4,rep,name=citations,proto3" json:"citations,omitempty"`
+	// Since version 6: the voters whose vote is in several ballots, of which some may name a batch that is not durable.
+	RepeatedBy    []byte `protobuf:"bytes,5,opt,name=repeated_by,json=repeatedBy,proto3" json:"repeated_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1487,6 +1520,13 @@ func (x *VoteTable) GetAbstentions() []*AbstentionRow {
 func (x *VoteTable) GetCitations() []*CitationRow {
 	if x != nil {
 		return x.Citations
+	}
+	return nil
+}
+
+func (x *VoteTable) GetRepeatedBy() []byte {
+	if x != nil {
+		return x.RepeatedBy
 	}
 	return nil
 }
@@ -1806,7 +1846,7 @@ var File_declog_v1_log_proto protoreflect.FileDescriptor
 
 const file_declog_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x15declog/v1/claim.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\x9e\x04\n" +
+	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x15declog/v1/claim.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\xbb\x05\n" +
 	"\x06Ballot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x1a\n" +
@@ -1825,7 +1865,10 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x13unusable_validators\x18\x0e \x01(\fR\x12unusableValidators\x12#\n" +
 	"\rrequests_seal\x18\f \x01(\bR\frequestsSeal\x12\x16\n" +
 	"\x06urgent\x18\r \x01(\bR\x06urgent\x12\x16\n" +
-	"\x06claims\x18\x0f \x03(\fR\x06claims\"\xa9\x01\n" +
+	"\x06claims\x18\x0f \x03(\fR\x06claims\x12'\n" +
+	"\x0frationale_batch\x18\x10 \x01(\fR\x0erationaleBatch\x12=\n" +
+	"\x1arationale_acknowledgements\x18\x11 \x01(\fR\x19rationaleAcknowledgements\x123\n" +
+	"\x15rationale_ciphertexts\x18\x12 \x01(\fR\x14rationaleCiphertexts\"\xa9\x01\n" +
 	"\fSignedAction\x12)\n" +
 	"\x06action\x18\x01 \x01(\v2\x11.declog.v1.ActionR\x06action\x12<\n" +
 	"\n" +
@@ -1920,14 +1963,16 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x06waiver\x18\x11 \x01(\v2\x15.declog.v1.GovernanceR\x06waiver\x12'\n" +
 	"\x0fraised_minimums\x18\x1e \x01(\bR\x0eraisedMinimums\x129\n" +
 	"\x0ecanary_outcome\x18( \x01(\x0e2\x12.declog.v1.OutcomeR\rcanaryOutcomeB\x14\n" +
-	"\x12_restriction_index\"\xbf\x01\n" +
+	"\x12_restriction_index\"\xe0\x01\n" +
 	"\tVoteTable\x12\x1f\n" +
 	"\vendorsed_by\x18\x01 \x01(\fR\n" +
 	"endorsedBy\x12\x1f\n" +
 	"\vrejected_by\x18\x02 \x01(\fR\n" +
 	"rejectedBy\x12:\n" +
 	"\vabstentions\x18\x03 \x03(\v2\x18.declog.v1.AbstentionRowR\vabstentions\x124\n" +
-	"\tcitations\x18\x04 \x03(\v2\x16.declog.v1.CitationRowR\tcitations\"\x93\x01\n" +
+	"\tcitations\x18\x04 \x03(\v2\x16.declog.v1.CitationRowR\tcitations\x12\x1f\n" +
+	"\vrepeated_by\x18\x05 \x01(\fR\n" +
+	"repeatedBy\"\x93\x01\n" +
 	"\rAbstentionRow\x123\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1b.declog.v1.AbstentionReasonR\x06reason\x12-\n" +
 	"\x12missing_obligation\x18\x02 \x01(\rR\x11missingObligation\x12\x1e\n" +
@@ -1983,7 +2028,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x0fOUTCOME_QUERIED\x10C\x12\x16\n" +
 	"\x12OUTCOME_RESTRICTED\x10F\x12 \n" +
 	"\x1cOUTCOME_RESTRICTION_RELEASED\x10G\x12\x15\n" +
-	"\x11OUTCOME_WITHDRAWN\x10H*\xbd\x03\n" +
+	"\x11OUTCOME_WITHDRAWN\x10H*\xe7\x03\n" +
 	"\x10EscalationReason\x12!\n" +
 	"\x1dESCALATION_REASON_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eESCALATION_REASON_UNCALIBRATED\x10\x01\x12%\n" +
@@ -1991,7 +2036,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x1aESCALATION_REASON_DEADLINE\x10\x03\x12\"\n" +
 	"\x1eESCALATION_REASON_SHARE_BUDGET\x10\x04\x12#\n" +
 	"\x1fESCALATION_REASON_ATTEMPT_LIMIT\x10\x05\x12&\n" +
-	"\"ESCALATION_REASON_EVIDENCE_OMITTED\x10\x14\x12\x1f\n" +
+	"\"ESCALATION_REASON_EVIDENCE_OMITTED\x10\x14\x12(\n" +
+	"$ESCALATION_REASON_UNRECORDED_DISSENT\x10\x1e\x12\x1f\n" +
 	"\x1bESCALATION_REASON_SUSPENDED\x10\x06\x12 \n" +
 	"\x1cESCALATION_REASON_RESTRICTED\x10\x16\x12\x1d\n" +
 	"\x19ESCALATION_REASON_REVOKED\x10\a\x12!\n" +

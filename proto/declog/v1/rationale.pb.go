@@ -311,8 +311,10 @@ type RationaleState struct {
 	HasOldProposals bool   `protobuf:"varint,5,opt,name=has_old_proposals,json=hasOldProposals,proto3" json:"has_old_proposals,omitempty"`
 	// The sorted names of the validators whose latest has_converted was true.
 	ConvertedValidators []string `protobuf:"bytes,6,rep,name=converted_validators,json=convertedValidators,proto3" json:"converted_validators,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Since version 6. The bundles in SnapshotState.rationale_buckets that became durable below this height are sealed.
+	SealedEndHeight uint64 `protobuf:"varint,7,opt,name=sealed_end_height,json=sealedEndHeight,proto3" json:"sealed_end_height,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RationaleState) Reset() {
@@ -385,6 +387,13 @@ func (x *RationaleState) GetConvertedValidators() []string {
 		return x.ConvertedValidators
 	}
 	return nil
+}
+
+func (x *RationaleState) GetSealedEndHeight() uint64 {
+	if x != nil {
+		return x.SealedEndHeight
+	}
+	return 0
 }
 
 type RationaleAuthor struct {
@@ -727,7 +736,7 @@ const file_declog_v1_rationale_proto_rawDesc = "" +
 	"\x06stored\x18f \x01(\fR\x06stored\x124\n" +
 	"\achecked\x18e \x03(\v2\x1a.declog.v1.RationaleBundleR\achecked\x12(\n" +
 	"\rhas_converted\x18g \x01(\bH\x00R\fhasConverted\x88\x01\x01B\x10\n" +
-	"\x0e_has_convertedJ\x04\bd\x10e\"\xa2\x02\n" +
+	"\x0e_has_convertedJ\x04\bd\x10e\"\xce\x02\n" +
 	"\x0eRationaleState\x124\n" +
 	"\aauthors\x18\x01 \x03(\v2\x1a.declog.v1.RationaleAuthorR\aauthors\x126\n" +
 	"\bunsealed\x18\x02 \x03(\v2\x1a.declog.v1.RationaleBundleR\bunsealed\x12!\n" +
@@ -735,7 +744,8 @@ const file_declog_v1_rationale_proto_rawDesc = "" +
 	"\fold_log_size\x18\x04 \x01(\x04R\n" +
 	"oldLogSize\x12*\n" +
 	"\x11has_old_proposals\x18\x05 \x01(\bR\x0fhasOldProposals\x121\n" +
-	"\x14converted_validators\x18\x06 \x03(\tR\x13convertedValidators\"\xa3\x01\n" +
+	"\x14converted_validators\x18\x06 \x03(\tR\x13convertedValidators\x12*\n" +
+	"\x11sealed_end_height\x18\a \x01(\x04R\x0fsealedEndHeight\"\xa3\x01\n" +
 	"\x0fRationaleAuthor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12=\n" +
 	"\flast_durable\x18\x02 \x01(\v2\x1a.declog.v1.RationaleBundleR\vlastDurable\x12=\n" +

@@ -138,6 +138,10 @@ type SnapshotState struct {
 	UnreportedWriteBuckets []*SnapshotBucket `protobuf:"bytes,88,rep,name=unreported_write_buckets,json=unreportedWriteBuckets,proto3" json:"unreported_write_buckets,omitempty"`
 	// Since version 5. The last entry of each exclusive claim ID. Their parts follow those of write_buckets.
 	ExecutionBuckets []*SnapshotBucket `protobuf:"bytes,95,rep,name=execution_buckets,json=executionBuckets,proto3" json:"execution_buckets,omitempty"`
+	// Since version 6. Length-prefixed RationaleBundle messages, in place of RationaleState.unsealed. Their parts are the last.
+	RationaleBuckets []*SnapshotBucket `protobuf:"bytes,96,rep,name=rationale_buckets,json=rationaleBuckets,proto3" json:"rationale_buckets,omitempty"`
+	// Since version 6. In ascending order of height.
+	RationaleBlocks []*SnapshotRationaleBlock `protobuf:"bytes,97,rep,name=rationale_blocks,json=rationaleBlocks,proto3" json:"rationale_blocks,omitempty"`
 	// Since version 4. In log order.
 	Restrictions []*RestrictionRecord `protobuf:"bytes,62,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
 	// In ascending order of digest.
@@ -388,6 +392,20 @@ func (x *SnapshotState) GetUnreportedWriteBuckets() []*SnapshotBucket {
 func (x *SnapshotState) GetExecutionBuckets() []*SnapshotBucket {
 	if x != nil {
 		return x.ExecutionBuckets
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetRationaleBuckets() []*SnapshotBucket {
+	if x != nil {
+		return x.RationaleBuckets
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetRationaleBlocks() []*SnapshotRationaleBlock {
+	if x != nil {
+		return x.RationaleBlocks
 	}
 	return nil
 }
@@ -816,9 +834,13 @@ type SnapshotValidator struct {
 	// The used part of the validator's budget, as an ingress, for widening late stages.
 	WideningUsage int64 `protobuf:"varint,8,opt,name=widening_usage,json=wideningUsage,proto3" json:"widening_usage,omitempty"`
 	// Since version 3.
-	ActionPrefix  *SnapshotActionPrefix `protobuf:"bytes,9,opt,name=action_prefix,json=actionPrefix,proto3" json:"action_prefix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ActionPrefix *SnapshotActionPrefix `protobuf:"bytes,9,opt,name=action_prefix,json=actionPrefix,proto3" json:"action_prefix,omitempty"`
+	// Since version 6: the used parts of the validator's budgets for rationales, and its latest ballot with a batch of them.
+	RationaleUsageBytes     int64  `protobuf:"zigzag64,10,opt,name=rationale_usage_bytes,json=rationaleUsageBytes,proto3" json:"rationale_usage_bytes,omitempty"`
+	ConvertedRationaleBytes int64  `protobuf:"varint,11,opt,name=converted_rationale_bytes,json=convertedRationaleBytes,proto3" json:"converted_rationale_bytes,omitempty"`
+	RationaleSequence       uint64 `protobuf:"varint,12,opt,name=rationale_sequence,json=rationaleSequence,proto3" json:"rationale_sequence,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *SnapshotValidator) Reset() {
@@ -914,6 +936,245 @@ func (x *SnapshotValidator) GetActionPrefix() *SnapshotActionPrefix {
 	return nil
 }
 
+func (x *SnapshotValidator) GetRationaleUsageBytes() int64 {
+	if x != nil {
+		return x.RationaleUsageBytes
+	}
+	return 0
+}
+
+func (x *SnapshotValidator) GetConvertedRationaleBytes() int64 {
+	if x != nil {
+		return x.ConvertedRationaleBytes
+	}
+	return 0
+}
+
+func (x *SnapshotValidator) GetRationaleSequence() uint64 {
+	if x != nil {
+		return x.RationaleSequence
+	}
+	return 0
+}
+
+// SnapshotRationaleBlock holds the pending batches of rationales of one block.
+type SnapshotRationaleBlock struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Height     uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	ListDigest []byte                 `protobuf:"bytes,2,opt,name=list_digest,json=listDigest,proto3" json:"list_digest,omitempty"`
+	// By the evidence clock.
+	AdmittedAtMs  int64                     `protobuf:"varint,3,opt,name=admitted_at_ms,json=admittedAtMs,proto3" json:"admitted_at_ms,omitempty"`
+	Batches       []*SnapshotRationaleBatch `protobuf:"bytes,4,rep,name=batches,proto3" json:"batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotRationaleBlock) Reset() {
+	*x = SnapshotRationaleBlock{}
+	mi := &file_declog_v1_snapshot_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRationaleBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRationaleBlock) ProtoMessage() {}
+
+func (x *SnapshotRationaleBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_snapshot_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRationaleBlock.ProtoReflect.Descriptor instead.
+func (*SnapshotRationaleBlock) Descriptor() ([]byte, []int) {
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SnapshotRationaleBlock) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *SnapshotRationaleBlock) GetListDigest() []byte {
+	if x != nil {
+		return x.ListDigest
+	}
+	return nil
+}
+
+func (x *SnapshotRationaleBlock) GetAdmittedAtMs() int64 {
+	if x != nil {
+		return x.AdmittedAtMs
+	}
+	return 0
+}
+
+func (x *SnapshotRationaleBlock) GetBatches() []*SnapshotRationaleBatch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+type SnapshotRationaleBatch struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Offset uint32                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Author uint32                 `protobuf:"varint,2,opt,name=author,proto3" json:"author,omitempty"`
+	// 1 for the author's first batch in the block.
+	Ordinal uint32 `protobuf:"varint,3,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	// The value of Ballot.rationale_batch.
+	Encoded []byte `protobuf:"bytes,4,opt,name=encoded,proto3" json:"encoded,omitempty"`
+	// Validator bitmaps.
+	StoredBy      []byte `protobuf:"bytes,5,opt,name=stored_by,json=storedBy,proto3" json:"stored_by,omitempty"`
+	CheckedBy     []byte `protobuf:"bytes,6,opt,name=checked_by,json=checkedBy,proto3" json:"checked_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotRationaleBatch) Reset() {
+	*x = SnapshotRationaleBatch{}
+	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRationaleBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRationaleBatch) ProtoMessage() {}
+
+func (x *SnapshotRationaleBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRationaleBatch.ProtoReflect.Descriptor instead.
+func (*SnapshotRationaleBatch) Descriptor() ([]byte, []int) {
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SnapshotRationaleBatch) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *SnapshotRationaleBatch) GetAuthor() uint32 {
+	if x != nil {
+		return x.Author
+	}
+	return 0
+}
+
+func (x *SnapshotRationaleBatch) GetOrdinal() uint32 {
+	if x != nil {
+		return x.Ordinal
+	}
+	return 0
+}
+
+func (x *SnapshotRationaleBatch) GetEncoded() []byte {
+	if x != nil {
+		return x.Encoded
+	}
+	return nil
+}
+
+func (x *SnapshotRationaleBatch) GetStoredBy() []byte {
+	if x != nil {
+		return x.StoredBy
+	}
+	return nil
+}
+
+func (x *SnapshotRationaleBatch) GetCheckedBy() []byte {
+	if x != nil {
+		return x.CheckedBy
+	}
+	return nil
+}
+
+// SnapshotAttachment names the deferred votes that wait for their validators' batches with this height and ordinal.
+type SnapshotAttachment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Ordinal       uint32                 `protobuf:"varint,2,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	Voters        []byte                 `protobuf:"bytes,3,opt,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotAttachment) Reset() {
+	*x = SnapshotAttachment{}
+	mi := &file_declog_v1_snapshot_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotAttachment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotAttachment) ProtoMessage() {}
+
+func (x *SnapshotAttachment) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_snapshot_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotAttachment.ProtoReflect.Descriptor instead.
+func (*SnapshotAttachment) Descriptor() ([]byte, []int) {
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SnapshotAttachment) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *SnapshotAttachment) GetOrdinal() uint32 {
+	if x != nil {
+		return x.Ordinal
+	}
+	return 0
+}
+
+func (x *SnapshotAttachment) GetVoters() []byte {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 // SnapshotActionPrefix holds the ordered parts of an incomplete action.
 type SnapshotActionPrefix struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -927,7 +1188,7 @@ type SnapshotActionPrefix struct {
 
 func (x *SnapshotActionPrefix) Reset() {
 	*x = SnapshotActionPrefix{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[8]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1200,7 @@ func (x *SnapshotActionPrefix) String() string {
 func (*SnapshotActionPrefix) ProtoMessage() {}
 
 func (x *SnapshotActionPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[8]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1213,7 @@ func (x *SnapshotActionPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotActionPrefix.ProtoReflect.Descriptor instead.
 func (*SnapshotActionPrefix) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotActionPrefix) GetData() []byte {
@@ -993,7 +1254,7 @@ type SnapshotBucket struct {
 
 func (x *SnapshotBucket) Reset() {
 	*x = SnapshotBucket{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1266,7 @@ func (x *SnapshotBucket) String() string {
 func (*SnapshotBucket) ProtoMessage() {}
 
 func (x *SnapshotBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1279,7 @@ func (x *SnapshotBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBucket.ProtoReflect.Descriptor instead.
 func (*SnapshotBucket) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotBucket) GetOpenedAtMs() int64 {
@@ -1103,13 +1364,16 @@ type SnapshotProposal struct {
 	GraceEndMs int64 `protobuf:"varint,24,opt,name=grace_end_ms,json=graceEndMs,proto3" json:"grace_end_ms,omitempty"`
 	// Since version 5. The votes can refuse the proposal, and any other result escalates it.
 	BeyondAttemptLimit bool `protobuf:"varint,25,opt,name=beyond_attempt_limit,json=beyondAttemptLimit,proto3" json:"beyond_attempt_limit,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Since version 6. The ordered votes that do not count yet. Their citations are in votes.
+	DeferredVotes *VoteTable            `protobuf:"bytes,26,opt,name=deferred_votes,json=deferredVotes,proto3" json:"deferred_votes,omitempty"`
+	Attachments   []*SnapshotAttachment `protobuf:"bytes,27,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotProposal) Reset() {
 	*x = SnapshotProposal{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[10]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1385,7 @@ func (x *SnapshotProposal) String() string {
 func (*SnapshotProposal) ProtoMessage() {}
 
 func (x *SnapshotProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[10]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1398,7 @@ func (x *SnapshotProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotProposal.ProtoReflect.Descriptor instead.
 func (*SnapshotProposal) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotProposal) GetSignedProposal() *SignedProposal {
@@ -1312,6 +1576,20 @@ func (x *SnapshotProposal) GetBeyondAttemptLimit() bool {
 	return false
 }
 
+func (x *SnapshotProposal) GetDeferredVotes() *VoteTable {
+	if x != nil {
+		return x.DeferredVotes
+	}
+	return nil
+}
+
+func (x *SnapshotProposal) GetAttachments() []*SnapshotAttachment {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
 type SnapshotRefutation struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Rejecter uint32                 `protobuf:"varint,1,opt,name=rejecter,proto3" json:"rejecter,omitempty"`
@@ -1323,7 +1601,7 @@ type SnapshotRefutation struct {
 
 func (x *SnapshotRefutation) Reset() {
 	*x = SnapshotRefutation{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[11]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1613,7 @@ func (x *SnapshotRefutation) String() string {
 func (*SnapshotRefutation) ProtoMessage() {}
 
 func (x *SnapshotRefutation) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[11]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1626,7 @@ func (x *SnapshotRefutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRefutation.ProtoReflect.Descriptor instead.
 func (*SnapshotRefutation) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotRefutation) GetRejecter() uint32 {
@@ -1389,7 +1667,7 @@ type SnapshotAttempt struct {
 
 func (x *SnapshotAttempt) Reset() {
 	*x = SnapshotAttempt{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[12]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1679,7 @@ func (x *SnapshotAttempt) String() string {
 func (*SnapshotAttempt) ProtoMessage() {}
 
 func (x *SnapshotAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[12]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1692,7 @@ func (x *SnapshotAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAttempt.ProtoReflect.Descriptor instead.
 func (*SnapshotAttempt) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotAttempt) GetExpiresAtMs() int64 {
@@ -1503,7 +1781,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12(\n" +
 	"\x10state_part_count\x18\x03 \x01(\rR\x0estatePartCount\x12!\n" +
-	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xd7\x10\n" +
+	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xed\x11\n" +
 	"\rSnapshotState\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x1a\n" +
@@ -1538,7 +1816,9 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\rwrite_buckets\x18= \x03(\v2\x19.declog.v1.SnapshotBucketR\fwriteBuckets\x12G\n" +
 	"\x12open_write_buckets\x18? \x03(\v2\x19.declog.v1.SnapshotBucketR\x10openWriteBuckets\x12S\n" +
 	"\x18unreported_write_buckets\x18X \x03(\v2\x19.declog.v1.SnapshotBucketR\x16unreportedWriteBuckets\x12F\n" +
-	"\x11execution_buckets\x18_ \x03(\v2\x19.declog.v1.SnapshotBucketR\x10executionBuckets\x12@\n" +
+	"\x11execution_buckets\x18_ \x03(\v2\x19.declog.v1.SnapshotBucketR\x10executionBuckets\x12F\n" +
+	"\x11rationale_buckets\x18` \x03(\v2\x19.declog.v1.SnapshotBucketR\x10rationaleBuckets\x12L\n" +
+	"\x10rationale_blocks\x18a \x03(\v2!.declog.v1.SnapshotRationaleBlockR\x0frationaleBlocks\x12@\n" +
 	"\frestrictions\x18> \x03(\v2\x1c.declog.v1.RestrictionRecordR\frestrictions\x12>\n" +
 	"\x0eredacted_items\x181 \x03(\v2\x17.declog.v1.RedactedItemR\rredactedItems\x12D\n" +
 	"\x10redacted_bundles\x18M \x03(\v2\x19.declog.v1.RedactedBundleR\x0fredactedBundles\x129\n" +
@@ -1571,7 +1851,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x11ordered_at_height\x18\x04 \x01(\x04R\x0forderedAtHeight\"x\n" +
 	"\x15SnapshotConfiguration\x129\n" +
 	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12$\n" +
-	"\x0evote_clocks_ms\x18\x02 \x03(\x03R\fvoteClocksMs\"\xc3\x03\n" +
+	"\x0evote_clocks_ms\x18\x02 \x03(\x03R\fvoteClocksMs\"\xe2\x04\n" +
 	"\x11SnapshotValidator\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\ftimestamp_ms\x18\x02 \x01(\x03R\vtimestampMs\x128\n" +
@@ -1581,7 +1861,29 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\fclock_behind\x18\x06 \x01(\bR\vclockBehind\x12-\n" +
 	"\x13vote_latency_sum_ms\x18\a \x01(\x03R\x10voteLatencySumMs\x12%\n" +
 	"\x0ewidening_usage\x18\b \x01(\x03R\rwideningUsage\x12D\n" +
-	"\raction_prefix\x18\t \x01(\v2\x1f.declog.v1.SnapshotActionPrefixR\factionPrefix\"\x82\x01\n" +
+	"\raction_prefix\x18\t \x01(\v2\x1f.declog.v1.SnapshotActionPrefixR\factionPrefix\x122\n" +
+	"\x15rationale_usage_bytes\x18\n" +
+	" \x01(\x12R\x13rationaleUsageBytes\x12:\n" +
+	"\x19converted_rationale_bytes\x18\v \x01(\x03R\x17convertedRationaleBytes\x12-\n" +
+	"\x12rationale_sequence\x18\f \x01(\x04R\x11rationaleSequence\"\xb4\x01\n" +
+	"\x16SnapshotRationaleBlock\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1f\n" +
+	"\vlist_digest\x18\x02 \x01(\fR\n" +
+	"listDigest\x12$\n" +
+	"\x0eadmitted_at_ms\x18\x03 \x01(\x03R\fadmittedAtMs\x12;\n" +
+	"\abatches\x18\x04 \x03(\v2!.declog.v1.SnapshotRationaleBatchR\abatches\"\xb8\x01\n" +
+	"\x16SnapshotRationaleBatch\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x16\n" +
+	"\x06author\x18\x02 \x01(\rR\x06author\x12\x18\n" +
+	"\aordinal\x18\x03 \x01(\rR\aordinal\x12\x18\n" +
+	"\aencoded\x18\x04 \x01(\fR\aencoded\x12\x1b\n" +
+	"\tstored_by\x18\x05 \x01(\fR\bstoredBy\x12\x1d\n" +
+	"\n" +
+	"checked_by\x18\x06 \x01(\fR\tcheckedBy\"^\n" +
+	"\x12SnapshotAttachment\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
+	"\aordinal\x18\x02 \x01(\rR\aordinal\x12\x16\n" +
+	"\x06voters\x18\x03 \x01(\fR\x06voters\"\x82\x01\n" +
 	"\x14SnapshotActionPrefix\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12:\n" +
@@ -1593,7 +1895,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"used_at_ms\x18\x02 \x01(\x03R\busedAtMs\x124\n" +
 	"\x17used_at_steady_clock_ms\x18\x1e \x01(\x03R\x13usedAtSteadyClockMs\x12*\n" +
 	"\x11retained_until_ms\x18\x1f \x01(\x03R\x0fretainedUntilMs\x12+\n" +
-	"\x11long_fingerprints\x18  \x01(\bR\x10longFingerprints\"\xc9\b\n" +
+	"\x11long_fingerprints\x18  \x01(\bR\x10longFingerprints\"\xc7\t\n" +
 	"\x10SnapshotProposal\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12#\n" +
 	"\rpolicy_digest\x18\x02 \x01(\fR\fpolicyDigest\x12!\n" +
@@ -1622,7 +1924,9 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\rretry_notices\x18\x17 \x01(\fR\fretryNotices\x12 \n" +
 	"\fgrace_end_ms\x18\x18 \x01(\x03R\n" +
 	"graceEndMs\x120\n" +
-	"\x14beyond_attempt_limit\x18\x19 \x01(\bR\x12beyondAttemptLimit\"O\n" +
+	"\x14beyond_attempt_limit\x18\x19 \x01(\bR\x12beyondAttemptLimit\x12;\n" +
+	"\x0edeferred_votes\x18\x1a \x01(\v2\x14.declog.v1.VoteTableR\rdeferredVotes\x12?\n" +
+	"\vattachments\x18\x1b \x03(\v2\x1d.declog.v1.SnapshotAttachmentR\vattachments\"O\n" +
 	"\x12SnapshotRefutation\x12\x1a\n" +
 	"\brejecter\x18\x01 \x01(\rR\brejecter\x12\x1d\n" +
 	"\n" +
@@ -1656,86 +1960,94 @@ func file_declog_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_declog_v1_snapshot_proto_rawDescData
 }
 
-var file_declog_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_declog_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_declog_v1_snapshot_proto_goTypes = []any{
-	(*SnapshotIndex)(nil),         // 0: declog.v1.SnapshotIndex
-	(*SnapshotState)(nil),         // 1: declog.v1.SnapshotState
-	(*SnapshotTimeHistory)(nil),   // 2: declog.v1.SnapshotTimeHistory
-	(*MisdatedKeys)(nil),          // 3: declog.v1.MisdatedKeys
-	(*SnapshotExpiryRange)(nil),   // 4: declog.v1.SnapshotExpiryRange
-	(*SnapshotDrain)(nil),         // 5: declog.v1.SnapshotDrain
-	(*SnapshotConfiguration)(nil), // 6: declog.v1.SnapshotConfiguration
-	(*SnapshotValidator)(nil),     // 7: declog.v1.SnapshotValidator
-	(*SnapshotActionPrefix)(nil),  // 8: declog.v1.SnapshotActionPrefix
-	(*SnapshotBucket)(nil),        // 9: declog.v1.SnapshotBucket
-	(*SnapshotProposal)(nil),      // 10: declog.v1.SnapshotProposal
-	(*SnapshotRefutation)(nil),    // 11: declog.v1.SnapshotRefutation
-	(*SnapshotAttempt)(nil),       // 12: declog.v1.SnapshotAttempt
-	(*BlockHeader)(nil),           // 13: declog.v1.BlockHeader
-	(*SuspensionRecord)(nil),      // 14: declog.v1.SuspensionRecord
-	(*ArchiveState)(nil),          // 15: declog.v1.ArchiveState
-	(*ConfigurationVersion)(nil),  // 16: declog.v1.ConfigurationVersion
-	(*OutageState)(nil),           // 17: declog.v1.OutageState
-	(*DriftMonitorState)(nil),     // 18: declog.v1.DriftMonitorState
-	(*ThrottleState)(nil),         // 19: declog.v1.ThrottleState
-	(*AuthorizationState)(nil),    // 20: declog.v1.AuthorizationState
-	(*RestrictionRecord)(nil),     // 21: declog.v1.RestrictionRecord
-	(*RedactedItem)(nil),          // 22: declog.v1.RedactedItem
-	(*RedactedBundle)(nil),        // 23: declog.v1.RedactedBundle
-	(*Block)(nil),                 // 24: declog.v1.Block
-	(*SignedAction)(nil),          // 25: declog.v1.SignedAction
-	(*SignedProposal)(nil),        // 26: declog.v1.SignedProposal
-	(EscalationReason)(0),         // 27: declog.v1.EscalationReason
-	(*VoteTable)(nil),             // 28: declog.v1.VoteTable
-	(*Encoding)(nil),              // 29: declog.v1.Encoding
+	(*SnapshotIndex)(nil),          // 0: declog.v1.SnapshotIndex
+	(*SnapshotState)(nil),          // 1: declog.v1.SnapshotState
+	(*SnapshotTimeHistory)(nil),    // 2: declog.v1.SnapshotTimeHistory
+	(*MisdatedKeys)(nil),           // 3: declog.v1.MisdatedKeys
+	(*SnapshotExpiryRange)(nil),    // 4: declog.v1.SnapshotExpiryRange
+	(*SnapshotDrain)(nil),          // 5: declog.v1.SnapshotDrain
+	(*SnapshotConfiguration)(nil),  // 6: declog.v1.SnapshotConfiguration
+	(*SnapshotValidator)(nil),      // 7: declog.v1.SnapshotValidator
+	(*SnapshotRationaleBlock)(nil), // 8: declog.v1.SnapshotRationaleBlock
+	(*SnapshotRationaleBatch)(nil), // 9: declog.v1.SnapshotRationaleBatch
+	(*SnapshotAttachment)(nil),     // 10: declog.v1.SnapshotAttachment
+	(*SnapshotActionPrefix)(nil),   // 11: declog.v1.SnapshotActionPrefix
+	(*SnapshotBucket)(nil),         // 12: declog.v1.SnapshotBucket
+	(*SnapshotProposal)(nil),       // 13: declog.v1.SnapshotProposal
+	(*SnapshotRefutation)(nil),     // 14: declog.v1.SnapshotRefutation
+	(*SnapshotAttempt)(nil),        // 15: declog.v1.SnapshotAttempt
+	(*BlockHeader)(nil),            // 16: declog.v1.BlockHeader
+	(*SuspensionRecord)(nil),       // 17: declog.v1.SuspensionRecord
+	(*ArchiveState)(nil),           // 18: declog.v1.ArchiveState
+	(*ConfigurationVersion)(nil),   // 19: declog.v1.ConfigurationVersion
+	(*OutageState)(nil),            // 20: declog.v1.OutageState
+	(*DriftMonitorState)(nil),      // 21: declog.v1.DriftMonitorState
+	(*ThrottleState)(nil),          // 22: declog.v1.ThrottleState
+	(*AuthorizationState)(nil),     // 23: declog.v1.AuthorizationState
+	(*RestrictionRecord)(nil),      // 24: declog.v1.RestrictionRecord
+	(*RedactedItem)(nil),           // 25: declog.v1.RedactedItem
+	(*RedactedBundle)(nil),         // 26: declog.v1.RedactedBundle
+	(*Block)(nil),                  // 27: declog.v1.Block
+	(*SignedAction)(nil),           // 28: declog.v1.SignedAction
+	(*SignedProposal)(nil),         // 29: declog.v1.SignedProposal
+	(EscalationReason)(0),          // 30: declog.v1.EscalationReason
+	(*VoteTable)(nil),              // 31: declog.v1.VoteTable
+	(*Encoding)(nil),               // 32: declog.v1.Encoding
 }
 var file_declog_v1_snapshot_proto_depIdxs = []int32{
-	13, // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
+	16, // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
 	6,  // 1: declog.v1.SnapshotState.configurations:type_name -> declog.v1.SnapshotConfiguration
 	7,  // 2: declog.v1.SnapshotState.validators:type_name -> declog.v1.SnapshotValidator
-	9,  // 3: declog.v1.SnapshotState.key_buckets:type_name -> declog.v1.SnapshotBucket
-	9,  // 4: declog.v1.SnapshotState.cooldown_buckets:type_name -> declog.v1.SnapshotBucket
-	9,  // 5: declog.v1.SnapshotState.cited_item_buckets:type_name -> declog.v1.SnapshotBucket
-	9,  // 6: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
-	14, // 7: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
-	9,  // 8: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
-	9,  // 9: declog.v1.SnapshotState.cooldown_summaries:type_name -> declog.v1.SnapshotBucket
-	15, // 10: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
+	12, // 3: declog.v1.SnapshotState.key_buckets:type_name -> declog.v1.SnapshotBucket
+	12, // 4: declog.v1.SnapshotState.cooldown_buckets:type_name -> declog.v1.SnapshotBucket
+	12, // 5: declog.v1.SnapshotState.cited_item_buckets:type_name -> declog.v1.SnapshotBucket
+	12, // 6: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
+	17, // 7: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
+	12, // 8: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
+	12, // 9: declog.v1.SnapshotState.cooldown_summaries:type_name -> declog.v1.SnapshotBucket
+	18, // 10: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
 	5,  // 11: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
-	16, // 12: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
-	17, // 13: declog.v1.SnapshotState.outage:type_name -> declog.v1.OutageState
-	18, // 14: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
-	19, // 15: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
+	19, // 12: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
+	20, // 13: declog.v1.SnapshotState.outage:type_name -> declog.v1.OutageState
+	21, // 14: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
+	22, // 15: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
 	2,  // 16: declog.v1.SnapshotState.time_history:type_name -> declog.v1.SnapshotTimeHistory
-	20, // 17: declog.v1.SnapshotState.authorizations:type_name -> declog.v1.AuthorizationState
-	9,  // 18: declog.v1.SnapshotState.authorization_buckets:type_name -> declog.v1.SnapshotBucket
-	9,  // 19: declog.v1.SnapshotState.footprint_buckets:type_name -> declog.v1.SnapshotBucket
-	9,  // 20: declog.v1.SnapshotState.write_buckets:type_name -> declog.v1.SnapshotBucket
-	9,  // 21: declog.v1.SnapshotState.open_write_buckets:type_name -> declog.v1.SnapshotBucket
-	9,  // 22: declog.v1.SnapshotState.unreported_write_buckets:type_name -> declog.v1.SnapshotBucket
-	9,  // 23: declog.v1.SnapshotState.execution_buckets:type_name -> declog.v1.SnapshotBucket
-	21, // 24: declog.v1.SnapshotState.restrictions:type_name -> declog.v1.RestrictionRecord
-	22, // 25: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
-	23, // 26: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
-	10, // 27: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
-	24, // 28: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
-	4,  // 29: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
-	3,  // 30: declog.v1.SnapshotTimeHistory.misdated_keys:type_name -> declog.v1.MisdatedKeys
-	25, // 31: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
-	16, // 32: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	8,  // 33: declog.v1.SnapshotValidator.action_prefix:type_name -> declog.v1.SnapshotActionPrefix
-	26, // 34: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	27, // 35: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	28, // 36: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	12, // 37: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	27, // 38: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	11, // 39: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
-	29, // 40: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	23, // 17: declog.v1.SnapshotState.authorizations:type_name -> declog.v1.AuthorizationState
+	12, // 18: declog.v1.SnapshotState.authorization_buckets:type_name -> declog.v1.SnapshotBucket
+	12, // 19: declog.v1.SnapshotState.footprint_buckets:type_name -> declog.v1.SnapshotBucket
+	12, // 20: declog.v1.SnapshotState.write_buckets:type_name -> declog.v1.SnapshotBucket
+	12, // 21: declog.v1.SnapshotState.open_write_buckets:type_name -> declog.v1.SnapshotBucket
+	12, // 22: declog.v1.SnapshotState.unreported_write_buckets:type_name -> declog.v1.SnapshotBucket
+	12, // 23: declog.v1.SnapshotState.execution_buckets:type_name -> declog.v1.SnapshotBucket
+	12, // 24: declog.v1.SnapshotState.rationale_buckets:type_name -> declog.v1.SnapshotBucket
+	8,  // 25: declog.v1.SnapshotState.rationale_blocks:type_name -> declog.v1.SnapshotRationaleBlock
+	24, // 26: declog.v1.SnapshotState.restrictions:type_name -> declog.v1.RestrictionRecord
+	25, // 27: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
+	26, // 28: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
+	13, // 29: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
+	27, // 30: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
+	4,  // 31: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
+	3,  // 32: declog.v1.SnapshotTimeHistory.misdated_keys:type_name -> declog.v1.MisdatedKeys
+	28, // 33: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	19, // 34: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	11, // 35: declog.v1.SnapshotValidator.action_prefix:type_name -> declog.v1.SnapshotActionPrefix
+	9,  // 36: declog.v1.SnapshotRationaleBlock.batches:type_name -> declog.v1.SnapshotRationaleBatch
+	29, // 37: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	30, // 38: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	31, // 39: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	15, // 40: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	30, // 41: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	14, // 42: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
+	31, // 43: declog.v1.SnapshotProposal.deferred_votes:type_name -> declog.v1.VoteTable
+	10, // 44: declog.v1.SnapshotProposal.attachments:type_name -> declog.v1.SnapshotAttachment
+	32, // 45: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
@@ -1758,7 +2070,7 @@ func file_declog_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_snapshot_proto_rawDesc), len(file_declog_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
