@@ -87,9 +87,8 @@ var decoders = []decoder{
 	decodeOctalDumps,
 	decodeQuotedPrintable,
 	decodeBinaryEscapes,
-	base64Encoding.decodeGroups, base64URLEncoding.decodeGroups, base32Encoding.decodeGroups, lowerCaseBase32Encoding.decodeGroups, hexEncoding.decodeGroups,
-	ascii85Encoding.decodeGroups,
-	base64Encoding.decodeColumns, base64URLEncoding.decodeColumns, base32Encoding.decodeColumns, lowerCaseBase32Encoding.decodeColumns, hexEncoding.decodeColumns,
+	decodeGroups,
+	decodeColumns,
 }
 
 // runEncoding is an encoding whose output is a run of the symbols of one alphabet.
@@ -106,14 +105,15 @@ func (e runEncoding) decodeRuns(text *indexedText, yield func(int, []byte) bool)
 	text.visitRuns(e.alphabet, func(offset int, run []byte) bool { return e.decodeRun(text, offset, run, yield) })
 }
 
-func (e runEncoding) decodeGroups(text *indexedText, yield func(int, []byte) bool) {
-	if e.hasRequiredSymbol(text.bytes) {
-		text.visitGroupedRuns(e.alphabet, func(offset int, run []byte) bool { return e.decodeRun(text, offset, run, yield) })
-	}
+// runVisitor receives symbols of e, and the offset of the first. It returns false to end the search.
+type runVisitor func(e *runEncoding, offset int, run []byte) bool
+
+func decodeGroups(text *indexedText, yield func(int, []byte) bool) {
+	text.visitGroups(func(e *runEncoding, offset int, run []byte) bool { return e.decodeRun(text, offset, run, yield) })
 }
 
-func (e runEncoding) decodeColumns(text *indexedText, yield func(int, []byte) bool) {
-	text.visitColumns(e.alphabet, func(offset int, run []byte) bool { return e.decodeRun(text, offset, run, yield) })
+func decodeColumns(text *indexedText, yield func(int, []byte) bool) {
+	text.visitColumns(func(e *runEncoding, offset int, run []byte) bool { return e.decodeRun(text, offset, run, yield) })
 }
 
 func (e runEncoding) hasRequiredSymbol(text []byte) bool {

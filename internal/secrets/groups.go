@@ -18,11 +18,23 @@ func findTextRanges(text []byte) (ranges []byteRange) {
 		} else if first := start + printableAlphabet.findStart(text[start:], last-start); first > start {
 			start = first
 		} else {
-			end := printableAlphabet.findEnd(text, last)
+			end := findEndOfPrintable(text, last)
 			ranges, start = append(ranges, byteRange{start, end}), end
 		}
 	}
 	return ranges
+}
+
+// findEndOfPrintable is printableAlphabet.findEnd with one branch for each block.
+func findEndOfPrintable(text []byte, start int) int {
+	for ; start+blockBytes <= len(text); start += blockBytes {
+		b, s := (*[blockBytes]byte)(text[start:]), &textSteps
+		if s[b[0]].increment&s[b[1]].increment&s[b[2]].increment&s[b[3]].increment&
+			s[b[4]].increment&s[b[5]].increment&s[b[6]].increment&s[b[7]].increment == 0 {
+			break
+		}
+	}
+	return printableAlphabet.findEnd(text, start)
 }
 
 // findGroup returns the first maximal sequence of symbols in text[offset:limit], or an empty one at limit. The 0 of the prefix 0x is no hexadecimal group.
@@ -35,25 +47,65 @@ func (t *indexedText) findGroup(a *alphabet, offset, limit int) byteRange {
 	return byteRange{limit, limit}
 }
 
-// visitGroupedRuns visits the offset and the joined symbols of data that was split at a fixed width, with punctuation or white
-// space between its groups, until visit returns false. The first and the last group can be shorter.
-func (t *indexedText) visitGroupedRuns(a *alphabet, visit func(offset int, run []byte) bool) {
-	var run []byte
-	for _, textRange := range t.textRanges {
-		var previous byteRange
-		for first := t.findGroup(a, textRange.start, textRange.end); first.start < textRange.end; {
-			last, next := first, t.findGroup(a, first.end, textRange.end)
-			for next.getWidth() == first.getWidth() && isSeparator(t.bytes[last.end:next.start]) {
-				last, next = next, t.findGroup(a, next.end, textRange.end)
+// findPreviousGroup returns the last result of findGroup in text[limit:end], or an empty range.
+func (t *indexedText) findPreviousGroup(a *alphabet, limit, end int) byteRange {
+	for ; end > limit; end-- {
+		if a[t.bytes[end-1]] {
+			if group := t.findGroup(a, a.findStart(t.bytes, end), end); group.getWidth() > 0 {
+				return group
 			}
-			if joined := t.joinGroups(a, previous, first, last, next); joined.getWidth() >= minRunLength {
-				if run = t.appendSymbols(run[:0], a, joined); len(run) >= minRunLength && !visit(joined.start, run) {
-					return
-				}
-			}
-			previous, first = last, next
 		}
 	}
+	return byteRange{}
+}
+
+// visitGroups visits the offset and the joined symbols of data that was split at a fixed width, with punctuation or white
+// space between its groups, until visit returns false. The first and the last group can be shorter.
+// It tries each of groupEncodings that the text has a required symbol of.
+func (t *indexedText) visitGroups(visit runVisitor) {
+	var filters [len(groupEncodings)]groupFilter
+	var isActive [len(groupEncodings)]bool
+	for index, encoding := range groupEncodings {
+		isActive[index] = len(t.textRanges) > 0 && encoding.hasRequiredSymbol(t.bytes)
+	}
+	for _, textRange := range t.textRanges {
+		clear(filters[:])
+		for offset := textRange.start; offset <= textRange.end; offset += wordBits {
+			bitmaps := buildGroupBitmaps(t.bytes[textRange.start:textRange.end], offset-textRange.start)
+			for index := range filters {
+				if !isActive[index] {
+					continue
+				}
+				filter := &filters[index]
+				for filter.loadWord(bitmaps[index], offset); filter.findCandidate(); {
+					if !t.visitEqualGroups(groupEncodings[index], filter, textRange, visit) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// visitEqualGroups examines the filter's sequence of equally wide groups, and returns false once visit does.
+func (t *indexedText) visitEqualGroups(e *runEncoding, filter *groupFilter, textRange byteRange, visit runVisitor) bool {
+	a := e.alphabet
+	previous := t.findPreviousGroup(a, textRange.start, filter.sequenceStart)
+	first := byteRange{filter.sequenceStart, filter.sequenceStart + filter.width}
+	for first.getWidth() == filter.width {
+		last, next := first, t.findGroup(a, first.end, textRange.end)
+		for next.getWidth() == first.getWidth() && isSeparator(t.bytes[last.end:next.start]) {
+			last, next = next, t.findGroup(a, next.end, textRange.end)
+		}
+		if joined := t.joinGroups(a, previous, first, last, next); joined.getWidth() >= minRunLength {
+			if t.symbols = t.appendSymbols(t.symbols[:0], a, joined); len(t.symbols) >= minRunLength && !visit(e, joined.start, t.symbols) {
+				return false
+			}
+		}
+		previous, first = last, next
+	}
+	filter.examinedEnd = previous.end
+	return true
 }
 
 // isSeparator reports whether gap has no padding and no symbol of base64, other than the prefix of a hexadecimal number.

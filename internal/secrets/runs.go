@@ -35,8 +35,8 @@ type indexedText struct {
 	blockMasks []uint8
 	// textRanges is the result of findTextRanges.
 	textRanges []byteRange
-	// decoded is a buffer for the decoders.
-	decoded []byte
+	// symbols and decoded are buffers for the decoders.
+	symbols, decoded []byte
 }
 
 func newIndexedText(text []byte) *indexedText {

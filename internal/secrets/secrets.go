@@ -187,7 +187,7 @@ func (s *Scanner) scanEncoded(text []byte, depth int) (err error) {
 		if decode(indexed, scanPart); err != nil {
 			break
 		}
-		indexed.decoded = nil
+		indexed.symbols, indexed.decoded = nil, nil
 	}
 	return err
 }
