@@ -7,6 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/secrets"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -48,4 +49,15 @@ func TestRepeatedRequestIsNotScannedAgain(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel() // A scan would fail.
 	require.NoError(t, c.CheckSecrets(ctx, request))
+}
+
+func TestSubmissionReportsItsScan(t *testing.T) {
+	t.Parallel()
+	c, _ := startCluster(t, newMockLog(), func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+		if submission, isSubmission := request.(*pb.SubmitRequest); isSubmission && submission.GetScannedRulesId() != secrets.RulesID {
+			t.Errorf("scanned_rules_id is %q, expected %q", submission.GetScannedRulesId(), secrets.RulesID)
+		}
+		return honest()
+	})
+	require.Value(c.Submit(newContext(t, testTimeout), newRequest("a")))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
+	"github.com/pilgrim-cloud/declog/internal/secrets"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -324,6 +325,7 @@ func (s *submission) sendBundle(ctx context.Context, target *endpoint, current *
 		defer stopTracking()
 	}
 	message := s.compressMessage(s.buildMessage())
+	message.ScannedRulesId = secrets.RulesID // submitRequest sends nothing that it or a concurrent call has not scanned.
 	isCompressed := message.GetCompressedContents() != nil
 	response, err := target.getService().Submit(rpc.RequestProgress(ctx, func(progress rpc.Progress) {
 		if tracked.phase.Store(s.client.pool.recordProgress(target, progress)); progress == rpc.ProgressStored {

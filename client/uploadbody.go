@@ -45,8 +45,10 @@ func detachContents(ctx context.Context, request *pb.SubmitRequest) (context.Con
 	if len(compressed) > 0 {
 		suffix = append(suffix, encodeHeader(compressedField, len(compressed)), compressed)
 	}
-	return context.WithValue(ctx, bodySuffixKey{}, suffix),
-		&pb.SubmitRequest{SignedProposal: request.GetSignedProposal(), Evidence: &pb.Evidence{Manifest: request.GetEvidence().GetManifest()}, Detach: request.GetDetach()}
+	return context.WithValue(ctx, bodySuffixKey{}, suffix), &pb.SubmitRequest{
+		SignedProposal: request.GetSignedProposal(), Evidence: &pb.Evidence{Manifest: request.GetEvidence().GetManifest()},
+		Detach: request.GetDetach(), ScannedRulesId: request.GetScannedRulesId(),
+	}
 }
 
 func countBytes(buffers net.Buffers) (count int) {

@@ -22,7 +22,7 @@ func TestValidatorDecodesTheWholeSubmission(t *testing.T) {
 	})
 	for _, contents := range [][][]byte{nil, {{}}, {{1}, {}, bytes.Repeat([]byte("ab"), 200<<10), {2}}} {
 		request := require.Value(c.SignRequest(newRequest("a"), true))
-		request.Evidence.Contents, request.CompressedContents = contents, []byte("block")
+		request.Evidence.Contents, request.CompressedContents, request.ScannedRulesId = contents, []byte("block"), "rules"
 		for fields, index := request.ProtoReflect().Descriptor().Fields(), 0; index < fields.Len(); index++ {
 			if !request.ProtoReflect().Has(fields.Get(index)) {
 				t.Fatalf("the request lacks field %s, which detachContents must copy", fields.Get(index).Name())

@@ -11,6 +11,10 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
+// RulesID names the rules and the decoders of this package, so that a validator can tell whether a client has already
+// run the same scan. TestRulesIDCoversTheSources fails with the new value after each change of them.
+const RulesID = "1e532edd3a02913d"
+
 // ErrSecret is in the error for a message that holds a secret, or content that cannot be scanned.
 var ErrSecret = errors.New("secrets must not enter the log")
 

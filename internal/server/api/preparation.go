@@ -14,15 +14,18 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// prepareSubmission waits until the request's ticket starts, encodes the request and scans it for secrets.
+// prepareSubmission waits until the request's ticket starts, encodes the request and scans it for secrets unless its sender has.
 func (s *service) prepareSubmission(ctx context.Context, backend *Backend, request *pb.SubmitRequest) (*ingress.Submission, error) {
 	clientName, bundleBytes := getCaller(ctx).client.Name, int64(proto.Size(request.GetEvidence()))
 	if err := s.config.checkBundleFits(bundleBytes); err != nil {
 		return nil, err
 	}
 	runShortScan := func() error { return s.scans.short.scanProposal(ctx, request) }
-	// A scan can take seconds, so it precedes the reservation of memory for which other clients' bundles wait.
-	if bundleBytes >= load.MinLargeBundleBytes && backend.Replica.GetIngress().HasUndecidedBundle(request) {
+	// The scan protects a sender from its own mistakes. One that lies here could also encrypt its secret.
+	if request.GetScannedRulesId() == secrets.RulesID {
+		runShortScan = func() error { return nil }
+	} else if bundleBytes >= load.MinLargeBundleBytes && backend.Replica.GetIngress().HasUndecidedBundle(request) {
+		// A scan can take seconds, so it precedes the reservation of memory for which other clients' bundles wait.
 		scanErr := s.scans.scanRequest(ctx, clientName, request)
 		if scanErr != nil && !errors.Is(scanErr, secrets.ErrSecret) {
 			return nil, scanErr

@@ -21,6 +21,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/secrets"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -129,5 +130,22 @@ func submitUntilCanceled(ctx context.Context, t *testing.T, service declogv1conn
 	defer acknowledge()
 	if _, err := service.Submit(rpc.RequestProgress(ctx, func(rpc.Progress) { acknowledge() }), message); ctx.Err() == nil && !strings.Contains(fmt.Sprint(err), "cannot be scanned") {
 		t.Errorf("a long scan ended with %v, expected a refusal of its cost", err)
+	}
+}
+
+func TestValidatorRepeatsOnlyAScanUnderOtherRules(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	service := connectAs(t, genesistest.ClientName, c.endpoints[0])
+	for index, lineCount := range []int{0, 50_000} {
+		request := addNoteItem(c.newRequest(uint64(index), workload.Valid), strings.Repeat("an ordinary line\n", lineCount)+examplePassword)
+		message := require.Value(c.client.SignRequest(request, false))
+		if message.GetScannedRulesId() != "" {
+			t.Errorf("SignRequest reports a scan under %q, although it has run none", message.GetScannedRulesId())
+		}
+		message.ScannedRulesId = "other"
+		requireCode(t, "other rules", getError(service.Submit(c.ctx, message)), connect.CodeInvalidArgument)
+		message.ScannedRulesId = secrets.RulesID
+		require.Value(service.Submit(c.ctx, message))
 	}
 }
