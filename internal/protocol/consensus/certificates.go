@@ -108,7 +108,8 @@ func (c *Core) enterTerm(term uint64) {
 	}
 	c.term = term
 	c.timeoutCertificate, c.complaintCertificate = nil, nil
-	c.voter = voter{votedView: c.voter.votedView}
+	c.voter = voter{votedView: c.voter.votedView, reservedView: c.voter.reservedView}
+	c.endDeferral()
 	c.proposer = proposer{}
 	c.pacemaker = pacemaker{}
 	if c.isStarted {

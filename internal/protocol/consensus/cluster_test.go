@@ -83,6 +83,8 @@ type cluster struct {
 	hasWork       bool
 	lacksDeciders func(validatorset.Set) bool
 	isCongested   bool
+	// lookaheadTime is the time from a proposal to HandleLookahead, or 0 if leaders have no lookahead.
+	lookaheadTime time.Duration
 	payloadBytes  int
 	messageCount  int
 }

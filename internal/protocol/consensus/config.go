@@ -41,6 +41,8 @@ type Config struct {
 type Demand struct {
 	// HasWork makes a leader propose after Config.BlockInterval instead of the idle interval.
 	HasWork bool
+	// HasRecords reports that the next block has content, so that HasWork remains set whatever is finalized.
+	HasRecords bool
 	// ExpectsBlock reports that the unfinalized blocks give the leader work, so that it may not idle.
 	ExpectsBlock bool
 	// LacksDeciders, if not nil, reports that the next block should have the records of more than these voters of its parent.
@@ -62,6 +64,8 @@ type Status struct {
 	Term            uint64
 	Leader          int
 	FinalizedHeight uint64
+	// CertifiedID is the block of the highest certificate.
+	CertifiedID signing.Digest
 	// IsRecovered reports that start-up recovery is complete and the replica has caught up once since.
 	IsRecovered bool
 	// IsCaughtUp reports that the replica is within a few blocks of the highest certificate that it knows.

@@ -23,7 +23,8 @@ const caughtUpBlocks = 4
 //  2. voter.votedView never decreases, and each vote is for a later view, so the replica votes at most once per view.
 //  3. A vote is signed, and an abandoned term announced, only after HandlePersisted has confirmed the Persist that records it.
 //  4. The replica neither votes nor proposes in a term that it has abandoned.
-//  5. enterTerm discards all state of voter, proposer and pacemaker except voter.votedView.
+//  5. enterTerm discards all state of voter, proposer and pacemaker except voter.votedView and voter.reservedView.
+//  6. A vote is signed only for the checkpoint that HandleExecuted has delivered, never for that of HandleLookahead.
 //
 // States:
 //
@@ -116,6 +117,7 @@ func (c *Core) Tick(now time.Duration, demand Demand) (next time.Duration) {
 	}
 	c.persistDroppedTrusted()
 	c.advanceRecovery()
+	c.limitDeferral()
 	c.advanceExecutor()
 	c.advanceVoter()
 	c.advanceTermTimer()
@@ -184,6 +186,7 @@ func (c *Core) GetStatus() Status {
 		Term:            c.term,
 		Leader:          c.getLeader(c.term),
 		FinalizedHeight: c.tree.root.getHeight(),
+		CertifiedID:     c.highest.id,
 		IsRecovered:     c.recovery.hasCaughtUp,
 		IsCaughtUp:      c.isCaughtUp(),
 		IsTermAbandoned: c.isTermAbandoned(),
@@ -221,7 +224,7 @@ func (c *Core) GetSafetyState() *pb.SafetyState {
 	return &pb.SafetyState{
 		Version:      signing.FormatVersion,
 		Certificates: c.getCertificates(),
-		VotedView:    c.voter.votedView.encode(),
+		VotedView:    c.getStoredView().encode(),
 		Epoch:        c.committee.Epoch,
 
 		TrustedCheckpoints: c.trusted,

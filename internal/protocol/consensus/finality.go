@@ -22,6 +22,8 @@ type executor struct {
 	speculatedCheckpoint *pb.Checkpoint
 	// isRollingBack is set from RollBack until Core.InstallSnapshot.
 	isRollingBack bool
+	// hasFinalized is set from a Finalize effect until the next Tick.
+	hasFinalized bool
 	// certifiedHeight is the checkpoint height of the last Certify.
 	certifiedHeight uint64
 }
@@ -82,6 +84,9 @@ func (c *Core) certifyNode(certified certifiedBlock) {
 
 // advanceFinality has the host execute and finalize the blocks up to tree.final, one at a time.
 func (c *Core) advanceFinality() {
+	if c.proposer.isDeferring {
+		return
+	}
 	for e := &c.executor; !c.hasDiverged && !e.isBusy() && !c.hasEpochEnded() && c.tree.tip != c.tree.root; {
 		target := c.tree.final
 		if target == c.tree.root {
@@ -116,6 +121,7 @@ func (c *Core) finalizeSpeculated() {
 	c.emitEffect(Finalize{e.speculated.id, e.speculated.block})
 	c.tree.setRoot(e.speculated)
 	e.checkpoint, e.speculated, e.speculatedCheckpoint = e.speculatedCheckpoint, nil, nil
+	e.hasFinalized = true
 	for _, node := range c.tree.descendants {
 		if node.certificate.GetHeader().GetCheckpoint().GetHeight() == e.checkpoint.GetHeight() {
 			c.publishCheckpoint(node.certificate)
@@ -133,10 +139,22 @@ func (c *Core) HandleExecuted(id signing.Digest, checkpoint *pb.Checkpoint) {
 }
 
 // advanceExecutor executes the highest certified block ahead of the proposal that must carry its checkpoint.
+// After a finalization it first yields to the host, because the write of a proposal that has arrived can then overlap it.
 func (c *Core) advanceExecutor() {
-	if c.recovery.isComplete && !c.isTermAbandoned() && c.tree.tip.id == c.highest.id {
+	if e := &c.executor; e.hasFinalized {
+		e.hasFinalized, c.nextTick = false, c.now
+	} else if c.recovery.isComplete && !c.isTermAbandoned() && c.tree.tip.id == c.highest.id {
 		c.findCheckpoint(c.tree.tip, c.getNextView().round)
 	}
+}
+
+// isNextExecution reports whether the host is executing node, or could start on it now.
+func (c *Core) isNextExecution(node *blockNode) bool {
+	e := &c.executor
+	if e.speculated != nil {
+		return e.speculated == node && e.isExecuting()
+	}
+	return node.parent == c.tree.root && !e.isRollingBack && !c.hasEpochEnded()
 }
 
 // publishCheckpoint passes a certificate to the host, unless its checkpoint is old or the host's state has diverged.

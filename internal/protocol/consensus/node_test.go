@@ -132,7 +132,9 @@ func (n *simulatedNode) runEvent(handle func()) {
 	}
 	handle()
 	n.applyEffects()
-	next := n.core.Tick(c.now, Demand{HasWork: c.hasWork, ExpectsBlock: c.hasWork, LacksDeciders: c.lacksDeciders, IsCongested: c.isCongested})
+	next := n.core.Tick(c.now, Demand{
+		HasWork: c.hasWork, HasRecords: c.hasWork, ExpectsBlock: c.hasWork, LacksDeciders: c.lacksDeciders, IsCongested: c.isCongested,
+	})
 	n.applyEffects()
 	if next < n.tickAt || n.tickAt <= c.now {
 		n.tickAt = max(next, c.now+time.Microsecond)
@@ -159,7 +161,7 @@ func (n *simulatedNode) applyEffects() {
 		case Persist:
 			n.persistState(effect)
 		case BuildPayload:
-			n.core.Propose(n.buildPayload())
+			n.startLookahead(n.core.Propose(n.buildPayload()))
 		case Execute:
 			n.startExecution(effect.ID, effect.Block)
 		case Finalize:
@@ -253,6 +255,14 @@ func (n *simulatedNode) buildPayload() []byte {
 func executeBlock(previous *pb.Checkpoint, id signing.Digest) *pb.Checkpoint {
 	root, height := signing.Hash("test-state", previous.GetLogRoot(), id[:]), previous.GetHeight()+1
 	return &pb.Checkpoint{Height: height, LogRoot: root[:], SnapshotHeight: height - height%testSnapshotInterval}
+}
+
+// startLookahead needs a proposal that carries the checkpoint of its parent.
+func (n *simulatedNode) startLookahead(id signing.Digest) {
+	header := n.core.proposer.node.block.GetHeader()
+	if c := n.cluster; c.lookaheadTime > 0 && header.GetRound() >= firstCheckpointRound {
+		n.runAt(c.now+c.lookaheadTime, func() { n.core.HandleLookahead(id, executeBlock(header.GetCheckpoint(), id)) })
+	}
 }
 
 // startExecution answers in a later event, so other events can come first.

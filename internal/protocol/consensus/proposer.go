@@ -44,6 +44,9 @@ type proposer struct {
 	waitDebt     int
 	// parentStragglerDeadline is stragglerDeadline of the previous proposal.
 	parentStragglerDeadline time.Duration
+	// lookaheadCheckpoint and isDeferring are described in lookahead.go.
+	lookaheadCheckpoint *pb.Checkpoint
+	isDeferring         bool
 }
 
 func (p *proposer) isCollecting() bool { return p.node != nil && p.node.certificate == nil }
@@ -66,7 +69,7 @@ func (c *Core) advanceProposer() {
 	if c.proposer.node != nil && !c.checkDeadline(c.proposer.proposedAt+c.getProposalInterval(parent)) {
 		return
 	}
-	if c.findCheckpoint(parent, nextView.round) == nil || c.executor.isExecuting() || c.proposer.node != nil && c.isAwaitingStragglers() {
+	if c.findNextCheckpoint() == nil || c.executor.isExecuting() || c.proposer.node != nil && c.isAwaitingStragglers() {
 		return
 	}
 	c.emitEffect(BuildPayload{nextView.round})
@@ -126,7 +129,7 @@ func (c *Core) isIdle(parent *blockNode) bool {
 // because start-up recovery skips the view whatever the disk holds.
 func (c *Core) Propose(payload []byte) signing.Digest {
 	proposedView, parent := c.getNextView(), c.tree.tip
-	checkpoint := c.findCheckpoint(parent, proposedView.round)
+	checkpoint := c.findNextCheckpoint()
 	payloadDigest, parentID := signing.HashPayload(payload), parent.id
 	header := &pb.BlockHeader{
 		Version:       signing.ProtocolVersion,
@@ -143,6 +146,7 @@ func (c *Core) Propose(payload []byte) signing.Digest {
 	proposal := &pb.BlockProposal{Block: block, TimeoutCertificate: c.timeoutCertificate}
 	message := &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Proposal{Proposal: proposal}}
 	c.emitEffect(Broadcast{message})
+	c.endDeferral()
 
 	c.proposer = proposer{
 		node:                    c.storeBlock(id, block, parent),
@@ -154,7 +158,8 @@ func (c *Core) Propose(payload []byte) signing.Digest {
 		parentStragglerDeadline: c.proposer.stragglerDeadline,
 		retransmitAt:            c.now + c.timers.retransmit,
 	}
-	c.voter.candidate = c.proposer.node
+	c.voter.waiting = append(c.voter.waiting, waitingProposal{id, block, c.highest})
+	c.storeWaitingProposals()
 	c.advanceVoter()
 	return id
 }
@@ -189,6 +194,7 @@ func (c *Core) handleVote(signer int, vote *pb.BlockVote) {
 		if c.shouldAnnounceCertificate() {
 			c.emitEffect(Broadcast{wrapCertificates(&pb.CertificateSet{HighestCertificate: certificate}, nil)})
 		}
+		p.isDeferring = c.canDeferFinality()
 		c.adoptQuorumCertificate(certifiedBlock{id: p.node.id, certificate: certificate})
 	}
 }

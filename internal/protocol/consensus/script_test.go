@@ -21,6 +21,9 @@ type scriptedReplica struct {
 	// defersSync stops deliver from completing writes.
 	defersSync bool
 
+	// effectNames is described at recordEffect.
+	effectNames []string
+
 	sent       []*pb.ConsensusMessage
 	stored     []*pb.Block
 	finalized  []*pb.Block
@@ -37,6 +40,7 @@ type scriptedReplica struct {
 
 func (r *scriptedReplica) applyEffects() {
 	for effect := range r.core.TakeEffects() {
+		r.recordEffect(effect)
 		switch effect := effect.(type) {
 		case Send:
 			r.sent = append(r.sent, effect.Message)
@@ -65,7 +69,7 @@ func (r *scriptedReplica) applyEffects() {
 func (r *scriptedReplica) runTick() (next time.Duration) {
 	r.applyEffects()
 	defer r.applyEffects()
-	return r.core.Tick(r.now, Demand{HasWork: true})
+	return r.core.Tick(r.now, Demand{HasWork: true, HasRecords: true})
 }
 
 // newScriptedReplica returns a replica with an empty disk that has not recovered.

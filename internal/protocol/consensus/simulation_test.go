@@ -45,6 +45,7 @@ func runRandomFaults(t *testing.T, seed uint64) *cluster {
 		validatorCount = 64
 	}
 	c := newCluster(t, validatorCount, seed)
+	c.lookaheadTime = time.Duration(seed%3) * 4 * time.Millisecond
 	replaceable := assignFaultyValidators(c)
 	backups := make([]simulatedDisk, len(replaceable))
 	for _, node := range c.nodes {

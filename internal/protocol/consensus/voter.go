@@ -15,10 +15,15 @@ import (
 // With several, a replica can join the live chain although a fetch takes longer than a round.
 const maxWaitingProposals = 8
 
-// voter holds a replica's state as a recipient of proposals. All but votedView belong to the current term.
+// voter holds a replica's state as a recipient of proposals. All but votedView and reservedView belong to the
+// current term.
 type voter struct {
 	// votedView is the highest view in which the replica has voted, or may have voted before it started.
 	votedView view
+	// reservedView is the highest view that the stored state names ahead of a vote; see reserveVote. The write with
+	// reservedToken has the block of that view. The token is 0 once that write has completed.
+	reservedView  view
+	reservedToken uint64
 	// proposedView is the view of the latest verified proposal. Only the first proposal of a view counts.
 	proposedView view
 	proposedAt   time.Duration
@@ -113,6 +118,7 @@ func (c *Core) storeWaitingProposals() {
 		if slices.ContainsFunc(c.tree.descendants, func(node *blockNode) bool { return node.getView() == getView(header) && node.id != proposal.id }) {
 			return true // The replica may have voted for the other block before a restart.
 		}
+		c.reserveVote(proposal, parent)
 		expected := c.findCheckpoint(parent, header.GetRound())
 		if expected == nil && c.executor.isBusy() {
 			return false
@@ -127,6 +133,27 @@ func (c *Core) storeWaitingProposals() {
 	})
 }
 
+// reserveVote starts the write that must precede a vote before the host executes the parent, so that both overlap.
+// The proposal's certificates are verified, but its checkpoint is not. The write only keeps a restarted replica from
+// voting in that view; the vote itself still needs the comparison of the checkpoint and the voting rule.
+func (c *Core) reserveVote(proposal waitingProposal, parent *blockNode) {
+	header := proposal.block.GetHeader()
+	isNewView := getView(header).isAfter(c.getStoredView())
+	if !isNewView || header.GetRound() < firstCheckpointRound || !c.isNextExecution(parent) || c.isTermAbandoned() {
+		return
+	}
+	// These votes need more than this write: a new safety file, or the last snapshot of the epoch.
+	if !c.recovery.isComplete || !c.recovery.file.hasAllVotes() || header.GetCheckpoint().GetEpochEnd() != nil {
+		return
+	}
+	c.storeBlock(proposal.id, proposal.block, parent)
+	c.voter.reservedView = getView(header)
+	c.voter.reservedToken = c.persistState()
+}
+
+// getStoredView returns the view up to which a restarted replica must not vote.
+func (c *Core) getStoredView() view { return maxView(c.voter.votedView, c.voter.reservedView) }
+
 // advanceVoter applies the voting rule to the candidate, and starts the write that must precede the vote.
 func (c *Core) advanceVoter() {
 	node := c.voter.candidate
@@ -138,12 +165,19 @@ func (c *Core) advanceVoter() {
 		return
 	}
 	c.voter.votedView, c.voter.votedID, c.voter.vote = node.getView(), node.id, nil
+	if c.voter.reservedToken != 0 && c.voter.reservedView == node.getView() {
+		c.voter.token = c.voter.reservedToken
+		return
+	}
 	c.replaceAbsentFile(node.block.GetHeader().GetCheckpoint())
 	c.voter.token = c.persistState()
 }
 
 // releaseVote signs and sends the vote if durableToken covers it.
 func (c *Core) releaseVote(durableToken uint64, ballotDigest signing.Digest) *pb.BlockVote {
+	if durableToken >= c.voter.reservedToken {
+		c.voter.reservedToken = 0
+	}
 	if c.voter.token == 0 || durableToken < c.voter.token || c.isTermAbandoned() {
 		return nil
 	}

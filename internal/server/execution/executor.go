@@ -1,7 +1,8 @@
 // Package execution runs blocks through the ledger, and separates the finalized state from the speculative one.
 //
 // The ledger executes a block once it is certified, so that the certificate which finalizes the block also signs
-// its checkpoint. The block's lasting effects wait for Executor.Finalize.
+// its checkpoint. The block's lasting effects wait for Executor.Finalize. A leader also executes its uncertified
+// proposals, on a copy of the ledger that nothing else reads; see lookahead.go.
 package execution
 
 import (
@@ -28,6 +29,8 @@ type Executor struct {
 	contentHeight uint64
 	// verified holds the latest finalized blocks of which this process has found every ballot valid.
 	verified heightRange
+	// lookahead is nil unless the replica leads.
+	lookahead *lookahead
 }
 
 // ExecutedBlock is a block that the ledger has executed.
@@ -57,6 +60,7 @@ func (e *Executor) GetFinalized() *FinalizedLedger { return e.finalized }
 // SetLedger continues from a ledger that has executed only finalized blocks.
 func (e *Executor) SetLedger(restored *ledger.Ledger) {
 	e.speculative.Ledger, e.finalized.speculated = restored, nil
+	e.DropLookahead()
 	e.finalized.publishGovernance()
 }
 
@@ -79,6 +83,9 @@ func (e *Executor) Finalize(id signing.Digest, block *pb.Block) *ExecutedBlock {
 	e.finalized.speculated = nil
 	e.dropProposed(height)
 	e.recordVerified(height, executed.Batch)
+	if executed.Result.Snapshot != nil {
+		e.expireLookahead()
+	}
 
 	entries, hasAction := make([]storage.Entry, len(executed.Result.Entries)), false
 	for offset, entry := range executed.Result.Entries {

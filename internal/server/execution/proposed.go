@@ -25,24 +25,29 @@ type ProposedBlock struct {
 }
 
 type storedBlock struct {
-	id      signing.Digest
-	height  uint64
-	payload []byte
-	// parentCertificate was verified by consensus.
-	parentCertificate *pb.QuorumCertificate
-	// getBatch is nil until decoding starts. Whichever of the job and the loop calls it first does the work.
-	getBatch   func() *ledger.Batch
-	isPrepared bool
+	id     signing.Digest
+	header *pb.BlockHeader
+	height uint64
+	// getBatch decodes the payload. Whichever of the jobs and the loop calls it first does the work.
+	getBatch               func() *ledger.Batch
+	isDecoding, isPrepared bool
 }
 
 // AddProposed queues a stored block for DecodeProposed.
 func (e *Executor) AddProposed(id signing.Digest, block *pb.Block) {
-	e.proposed = append(e.proposed, &storedBlock{id: id, height: block.GetHeader().GetHeight(), payload: block.GetPayload(), parentCertificate: block.GetParentCertificate()})
+	stored := &storedBlock{id: id, header: block.GetHeader(), height: block.GetHeader().GetHeight()}
+	stored.getBatch = sync.OnceValue(func() *ledger.Batch {
+		batch := ledger.DecodeBatch(block.GetPayload())
+		batch.VerifiedCertificate = block.GetParentCertificate() // Consensus has verified it.
+		return batch
+	})
+	e.proposed = append(e.proposed, stored)
+	e.lookahead.addBlock(stored, len(block.GetPayload()))
 }
 
 // DropUndecoded empties the queue of AddProposed. It is called when those blocks may be orphaned.
 func (e *Executor) DropUndecoded() {
-	e.proposed = slices.DeleteFunc(e.proposed, func(stored *storedBlock) bool { return stored.getBatch == nil })
+	e.proposed = slices.DeleteFunc(e.proposed, func(stored *storedBlock) bool { return !stored.isDecoding })
 }
 
 // DecodeProposed decodes the queued blocks, up to maxDecodedBlocks, and passes each to handle unless it is finalized by then.
@@ -50,7 +55,7 @@ func (e *Executor) DecodeProposed(handle func(ProposedBlock)) {
 	for index, stored := range e.proposed {
 		if index >= maxDecodedBlocks {
 			e.contentHeight = max(e.contentHeight, stored.height)
-		} else if stored.getBatch == nil {
+		} else if !stored.isDecoding {
 			e.startDecoding(stored, handle)
 		}
 	}
@@ -58,11 +63,7 @@ func (e *Executor) DecodeProposed(handle func(ProposedBlock)) {
 }
 
 func (e *Executor) startDecoding(stored *storedBlock, handle func(ProposedBlock)) {
-	stored.getBatch = sync.OnceValue(func() *ledger.Batch {
-		batch := ledger.DecodeBatch(stored.payload)
-		batch.VerifiedCertificate = stored.parentCertificate
-		return batch
-	})
+	stored.isDecoding = true
 	e.decodingCount++
 	e.environment.Scheduler.RunJob(runloop.PoolOrdering, func() { stored.getBatch() }, func() {
 		if stored.height > e.finalized.GetHeight() {
@@ -92,7 +93,7 @@ func (e *Executor) RunAfterDecoding(callback func()) {
 func (e *Executor) PrepareProposed() {
 	state, log := e.speculative.Ledger, e.finalized.GetGovernance().Log
 	for _, stored := range slices.Backward(e.proposed) {
-		if stored.getBatch == nil || stored.height != state.GetCheckpoint().GetHeight()+1 {
+		if !stored.isDecoding || stored.height != state.GetCheckpoint().GetHeight()+1 {
 			continue
 		}
 		if !stored.isPrepared {
@@ -109,7 +110,7 @@ func (e *Executor) PrepareProposed() {
 // takeBatch returns the decoded payload of the next block to execute.
 func (e *Executor) takeBatch(id signing.Digest, block *pb.Block) *ledger.Batch {
 	for _, stored := range e.proposed[:min(len(e.proposed), maxDecodedBlocks)] {
-		if stored.id == id && stored.getBatch != nil {
+		if stored.id == id && stored.isDecoding {
 			e.recordContent(stored.height, stored.getBatch())
 			return stored.getBatch()
 		}

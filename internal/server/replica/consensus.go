@@ -18,15 +18,33 @@ func wrapConsensusMessage(message *pb.ConsensusMessage) *pb.PeerMessage {
 	return &pb.PeerMessage{Body: &pb.PeerMessage_Consensus{Consensus: message}}
 }
 
+func (r *Replica) handleConsensusMessage(peer int, message *pb.ConsensusMessage) {
+	isEarlyCertificate := peer == r.leader && message.GetUpdate() != nil
+	if isEarlyCertificate {
+		r.mempool.SendAttempts()
+	}
+	startedAt := r.environment.GetElapsed()
+	r.core.HandleMessage(startedAt, peer, message)
+	if r.Tick(); message.GetProposal() != nil {
+		r.environment.RecordStepSince(trace.VoterProposal, startedAt)
+	} else if isEarlyCertificate {
+		r.environment.RecordStepSince(trace.VoterCertificate, startedAt)
+	}
+}
+
 // Tick lets the consensus core act on its timers and on new work, and schedules its next tick.
 func (r *Replica) Tick() {
+	if r.rounds.isCollecting() {
+		r.rounds.recordCertificate(r.core.GetStatus().CertifiedID, r.mempool.HasContent() || r.HasUnfinalizedContent())
+	}
 	r.applyEffects()
 	var now, next time.Duration
 	for isDue := true; isDue; isDue = r.applyEffects() {
 		now = r.environment.GetElapsed()
 		r.mempool.Tick(now)
 		next = r.core.Tick(now, consensus.Demand{
-			HasWork: r.hasWork(), ExpectsBlock: r.HasUnfinalizedContent(), LacksDeciders: r.mempool.LacksDeciders, IsCongested: r.mempool.IsCongested(),
+			HasWork: r.hasWork(), HasRecords: r.mempool.HasContent(), ExpectsBlock: r.HasUnfinalizedContent(),
+			LacksDeciders: r.mempool.LacksDeciders, IsCongested: r.mempool.IsCongested(),
 		})
 	}
 	next = min(next, r.mempool.GetNextTick())
@@ -82,7 +100,6 @@ func (r *Replica) applyEffects() (hasExecuted bool) {
 			if r.GetView() != nil {
 				r.publishView() // Clients need not wait for the execution of the next block.
 			}
-			r.rounds.recordCertificate(effect.ID, r.HasUnfinalizedContent())
 			startedAt := r.environment.GetElapsed()
 			r.core.HandleExecuted(effect.ID, r.executeBlock(effect.ID, effect.Block))
 			r.environment.RecordStepSince(trace.VoterExecution, startedAt)
@@ -137,10 +154,12 @@ func (r *Replica) persistState(effect consensus.Persist) {
 }
 
 func (r *Replica) sendVote(token uint64) {
+	startedAt := r.environment.GetElapsed()
 	// The ballot precedes the block vote, so that the leader has it before it can build the next block.
 	r.outbox.SendBallot(func(ballotDigest signing.Digest) *pb.BlockVote {
 		return r.core.HandlePersisted(r.environment.GetElapsed(), token, ballotDigest)
 	})
+	r.environment.RecordStepSince(trace.VoterBallot, startedAt)
 	r.mempool.RecordVote()
 	r.Tick()
 	r.executor.PrepareProposed()
@@ -163,6 +182,7 @@ func (r *Replica) setCertificate(certificate *pb.QuorumCertificate) {
 func (r *Replica) enterTerm(term uint64, leader int) {
 	r.leader, r.rounds = leader, roundTracer{environment: r.environment}
 	r.executor.DropUndecoded()
+	r.executor.DropLookahead()
 	r.voter.EnterTerm()
 	r.rationales.enterTerm()
 	r.mempool.EnterTerm(term)

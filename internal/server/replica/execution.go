@@ -16,10 +16,18 @@ func (r *Replica) decodeProposed() {
 			r.prober.handleProposed(block.Batch)
 			r.voter.HandleProposed(block)
 			if !r.config.HasSingleCore { // Otherwise it would delay the vote, after which it starts.
+				if r.leader == r.config.Self {
+					r.executor.AdvanceLookahead(r.snapshots.GetLatest(), r.handleLookahead)
+				}
 				r.executor.PrepareProposed()
 			}
 		}
 	})
+}
+
+func (r *Replica) handleLookahead(id signing.Digest, checkpoint *pb.Checkpoint) {
+	r.rounds.recordLookahead(id)
+	r.core.HandleLookahead(id, checkpoint)
 }
 
 // executeBlock executes a certified block, and starts only work that does no harm if the block is orphaned.

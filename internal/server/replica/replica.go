@@ -18,7 +18,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/mempool"
 	"github.com/pilgrim-cloud/declog/internal/server/statesync"
-	"github.com/pilgrim-cloud/declog/internal/server/trace"
 	"github.com/pilgrim-cloud/declog/internal/server/voting"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
@@ -209,14 +208,7 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 	r.setConnected(peer, true)
 	switch body := message.GetBody().(type) {
 	case *pb.PeerMessage_Consensus:
-		if peer == r.leader && body.Consensus.GetUpdate() != nil {
-			r.mempool.SendAttempts()
-		}
-		startedAt := r.environment.GetElapsed()
-		r.core.HandleMessage(startedAt, peer, body.Consensus)
-		if r.Tick(); body.Consensus.GetProposal() != nil {
-			r.environment.RecordStepSince(trace.VoterProposal, startedAt)
-		}
+		r.handleConsensusMessage(peer, body.Consensus)
 	case *pb.PeerMessage_Evidence:
 		r.evidence.HandleMessage(peer, body.Evidence)
 	case *pb.PeerMessage_Archive:

@@ -19,6 +19,8 @@ type roundTracer struct {
 type tracedProposal struct {
 	id         signing.Digest
 	proposedAt time.Duration
+	// isCollecting is set until the certificate.
+	isCollecting bool
 	// hasWork is set if the leader had work at the certificate, so that no idle interval followed.
 	hasWork      bool
 	ballotCount  int
@@ -33,13 +35,21 @@ func (t *roundTracer) recordProposal(startedAt time.Duration, id signing.Digest)
 	if t.latest.hasWork {
 		t.environment.RecordStepSince(trace.LeaderRound, t.latest.proposedAt)
 	}
-	t.previous, t.latest = t.latest, tracedProposal{id: id, proposedAt: t.environment.GetElapsed()}
+	t.previous, t.latest = t.latest, tracedProposal{id: id, proposedAt: t.environment.GetElapsed(), isCollecting: true}
 }
+
+func (t *roundTracer) isCollecting() bool { return t.latest.isCollecting }
 
 func (t *roundTracer) recordCertificate(id signing.Digest, hasWork bool) {
 	if id == t.latest.id {
-		t.latest.hasWork = hasWork
+		t.latest.isCollecting, t.latest.hasWork = false, hasWork
 		t.environment.RecordStepSince(trace.LeaderCertificate, t.latest.proposedAt)
+	}
+}
+
+func (t *roundTracer) recordLookahead(id signing.Digest) {
+	if id == t.latest.id && t.latest.isCollecting {
+		t.environment.RecordStepSince(trace.LeaderLookahead, t.latest.proposedAt)
 	}
 }
 

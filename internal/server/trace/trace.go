@@ -38,6 +38,9 @@ const (
 	LeaderLastPeers
 	LeaderQuorum
 	LeaderLastBallot
+	LeaderLookahead
+	VoterCertificate
+	VoterBallot
 	VoterProposal
 	VoterFinalization
 	TicketWait
@@ -57,7 +60,8 @@ var stepNames = [stepCount]string{
 	"verdict/ready", "verdict/lacks_bundle", "verdict/awaits_check", "verdict/awaits_judge",
 	"leader/certificate", "leader/round", "leader/timely_ballot", "leader/late_ballot",
 	"voter/execution", "voter/log_sync", "voter/safety_sync", "voter/vote",
-	"leader/proposal", "leader/first_peers", "leader/last_peers", "leader/quorum", "leader/last_ballot", "voter/proposal", "voter/finalization",
+	"leader/proposal", "leader/first_peers", "leader/last_peers", "leader/quorum", "leader/last_ballot",
+	"leader/lookahead", "voter/certificate", "voter/ballot", "voter/proposal", "voter/finalization",
 	"ingress/ticket_wait", "ingress/preparation", "ingress/to_storage",
 	"loop/busy", "loop/idle", "loop/ordering_wait", "loop/bulk_wait",
 }

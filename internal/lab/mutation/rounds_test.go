@@ -1,0 +1,29 @@
+package mutation
+
+func init() {
+	const voterFile, lookaheadFile = "internal/protocol/consensus/voter.go", "internal/protocol/consensus/lookahead.go"
+	mutants = append(mutants, []mutant{
+		{
+			"a reserved vote awaits the comparison of its checkpoint",
+			[]patch{{voterFile, "c.storeBlock(proposal.id, proposal.block, parent)\n\tc.voter.reservedView",
+				"c.voter.candidate = c.storeBlock(proposal.id, proposal.block, parent)\n\tc.voter.reservedView"}},
+			simPackage, "TestInvalidProposalGetsNoVoteBeforeOrAfterAPowerLoss", "voted for the block with a wrong checkpoint",
+		},
+		{
+			"the stored state has the reserved view",
+			[]patch{{"internal/protocol/consensus/core.go", "c.getStoredView().encode()", "c.voter.votedView.encode()"}},
+			consensusPackage, "TestRandomFaults", "before the block and the safety state were durable",
+		},
+		{
+			"a leader signs no checkpoint of its lookahead unchecked",
+			[]patch{{"internal/protocol/consensus/proposer.go", "c.storeWaitingProposals()",
+				"c.voter.candidate = c.proposer.node"}},
+			consensusPackage, "TestLeaderDoesNotSignAWrongLookahead", "vote is true",
+		},
+		{
+			"no lookahead at the end of an epoch",
+			[]patch{{lookaheadFile, "&& !endsEpoch", "&& (endsEpoch || true)"}},
+			consensusPackage, "TestLookaheadOfAnEarlierBlockOrOfTheEndOfTheEpochIsNotUsed", "the effects are",
+		},
+	}...)
+}
