@@ -25,5 +25,11 @@ func init() {
 			[]patch{{lookaheadFile, "&& !endsEpoch", "&& (endsEpoch || true)"}},
 			consensusPackage, "TestLookaheadOfAnEarlierBlockOrOfTheEndOfTheEpochIsNotUsed", "the effects are",
 		},
+		{
+			"a rollback fails no request",
+			[]patch{{"internal/server/replica/execution.go", "r.executor.SetLedger(rebuilt)",
+				"r.executor.SetLedger(rebuilt)\nr.ingress.FailAll(ingress.ErrCatchingUp)"}},
+			simPackage, "TestRollbackKeepsThePendingRequests", "expected a commit after 1",
+		},
 	}...)
 }

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -188,4 +189,48 @@ func TestInvalidProposalGetsNoVoteBeforeOrAfterAPowerLoss(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only the leader and the ingress get the certificate of the block with the attempt, and the next term drops that block.
+func TestRollbackKeepsThePendingRequests(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
+		s.runFor(time.Second)
+		term := s.getTerm()
+		leader, ingress := s.getLeader(term), s.getLeader(term+3)
+		hasExecuted := func(n *node) bool { return n.process.replica.GetStatus().GetPendingProposals() > 0 }
+		isIsolated := false
+		for _, n := range s.listOthers([]*node{leader, ingress}) {
+			n.filterMessages(func(sender int, message *pb.PeerMessage) *pb.PeerMessage {
+				certified := message.GetConsensus().GetUpdate().GetCertificates().GetHighestCertificate().GetHeader()
+				isIsolated = isIsolated || hasExecuted(leader) || hasAttempt(s.checker.blocks[signing.HashBlockHeader(certified)])
+				isOrphanKnown := sender == leader.validator || sender == ingress.validator && message.GetConsensus() != nil
+				if isIsolated && isOrphanKnown && n.process.replica.GetStatus().GetTerm() == term {
+					return nil
+				}
+				return message
+			})
+		}
+		pending := s.submit(requestOptions{ingress: ingress, hedgeDelay: time.Minute})
+		s.runUntil(time.Second, time.Millisecond, func() error {
+			if !hasExecuted(ingress) {
+				return errors.New("the ingress has not executed the attempt")
+			}
+			return nil
+		})
+		orphanHeight := ingress.process.replica.GetStatus().GetHeight() + 1
+		leader.kill()
+		outcome := pending.waitForOutcome(3 * time.Second)
+		s.checker.checkReplicas()
+		if finalized := s.checker.blocks[s.checker.finalizedIDs[orphanHeight-1]].GetHeader(); finalized.GetTerm() == term {
+			s.failf("block %d is of term %d, expected a later term", orphanHeight, term)
+		}
+		if outcome != pb.Outcome_OUTCOME_COMMITTED || pending.attemptCount != 1 {
+			s.failf("%v is %v after %d attempts, expected a commit after 1", pending, outcome, pending.attemptCount)
+		}
+	})
+}
+
+func hasAttempt(block *proposedBlock) bool {
+	return block != nil && len(ledger.DecodeBatch(block.GetPayload()).Attempts) > 0
 }

@@ -109,7 +109,7 @@ func (r *Replica) applyEffects() (hasExecuted bool) {
 			r.finalizeBlock(effect.ID, effect.Block)
 			r.environment.RecordStepSince(trace.VoterFinalization, startedAt)
 		case consensus.RollBack:
-			r.executor.RollBack(r.snapshots.GetLatest, r.replaceLedger)
+			r.executor.RollBack(r.snapshots.GetLatest, r.finishRollback)
 		case consensus.Certify:
 			r.setCertificate(effect.Certificate)
 		case consensus.EnterTerm:

@@ -74,13 +74,19 @@ func (r *Replica) finalizeBlock(id signing.Digest, block *pb.Block) {
 func (r *Replica) installLedger(restored *ledger.Ledger) {
 	r.executor.ClearView()
 	r.executor.SetCertificate(nil)
-	r.replaceLedger(restored)
-}
-
-// replaceLedger continues from a ledger that has executed only finalized blocks.
-func (r *Replica) replaceLedger(restored *ledger.Ledger) {
 	r.executor.SetLedger(restored)
 	r.ingress.FailAll(ingress.ErrCatchingUp)
+	r.adoptLedger()
+}
+
+// finishRollback keeps the clients' requests, because they follow only finalized blocks, and a rollback skips none.
+func (r *Replica) finishRollback(rebuilt *ledger.Ledger) {
+	r.executor.SetLedger(rebuilt)
+	r.adoptLedger()
+}
+
+// adoptLedger continues from a ledger that has executed only finalized blocks.
+func (r *Replica) adoptLedger() {
 	r.archiver.publishCatalog()
 	r.voter.AdoptLedger()
 	r.core.InstallSnapshot(r.environment.GetElapsed(), r.finalized.GetBase())
