@@ -120,30 +120,35 @@ func TestEmptyDiskWaitsForTheHotShardsOfOnlyOneSealedSegment(t *testing.T) {
 	})
 }
 
-// Each shard is repaired after 1 s, and by then the next one is missing.
+// checkCompletenessDespiteWithheldShards drops the messages from one validator to another that isWithheld selects.
+// Each shard is repaired after a delay, and by then the next one is missing.
+func (s *simulation) checkCompletenessDespiteWithheldShards(isWithheld func(*pb.PeerMessage) bool) error {
+	s.startClusterWithConfig(committee{validatorCount: 4}, addRationales)
+	s.startSteadyLoad(100 * time.Millisecond)
+	target, author := s.nodes[0], s.nodes[1]
+	s.runUntil(repairTimeout, pollInterval, target.findStatusError)
+	target.filterMessages(func(sender int, message *pb.PeerMessage) *pb.PeerMessage {
+		if sender == author.validator && isWithheld(message) {
+			return nil
+		}
+		return message
+	})
+	s.submitAtRate(10, 3*time.Second, requestOptions{ingress: author})
+	for end := s.now + 15*time.Second; s.now < end; s.submitAtRate(10, 100*time.Millisecond, requestOptions{ingress: author}) {
+		if target.process.replica.GetStatus().GetHistoryComplete() {
+			return nil
+		}
+	}
+	return errors.New("history_complete is false for 15 s")
+}
+
 func TestHistoryIsCompleteAlthoughOneAuthorWithholdsItsRationaleShards(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) { requireNoError(s.checkCompletenessDespiteWithheldShards(isRationaleMessage)) })
+}
+
+func TestHistoryIsCompleteAlthoughOneIngressWithholdsItsShards(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
-		s.createCluster(committee{validatorCount: 4})
-		for _, n := range s.nodes {
-			n.editConfig = addRationales
-		}
-		s.startNodes()
-		s.startSteadyLoad(100 * time.Millisecond)
-		target, author := s.nodes[0], s.nodes[1]
-		s.runUntil(repairTimeout, pollInterval, target.findStatusError)
-		target.filterMessages(func(sender int, message *pb.PeerMessage) *pb.PeerMessage {
-			if sender == author.validator && message.GetRationale().GetOffer() != nil {
-				return nil
-			}
-			return message
-		})
-		s.runFor(3 * time.Second)
-		err := errors.New("history_complete is false for 15 s")
-		for end := s.now + 15*time.Second; err != nil && s.now < end; s.runFor(10 * time.Millisecond) {
-			if target.process.replica.GetStatus().GetHistoryComplete() {
-				err = nil
-			}
-		}
+		err := s.checkCompletenessDespiteWithheldShards(func(message *pb.PeerMessage) bool { return message.GetEvidence() != nil })
 		knownbug.ExpectFailure(t, "V5-431", err, "history_complete is false")
 	})
 }

@@ -29,7 +29,7 @@ func getRationalePath(outputDirectory string, index uint64) string {
 
 // newRationaleFinder returns a Finder whose FindText blocks until it has called done.
 func (s *Source) newRationaleFinder() *rationale.Finder {
-	return rationale.NewFinder(s.Verifier.GetLatestEpoch(), s.Archive.ListRationaleCandidates, func(sealed *pb.RationaleBundle, done func([]byte, error)) {
+	return rationale.NewFinder(s.Verifier.GetLatestEpoch(), s.Archive.GetRationaleIndex(), func(sealed *pb.RationaleBundle, done func([]byte, error)) {
 		done(offline.Read(s.Archive, func(r *archive.Reader) ([]byte, error) { return r.GetPackedRationales(sealed) }))
 	}, func(entry *pb.Entry, done func(*bundle.Bundle, error)) { done(s.readBundle(entry)) })
 }
@@ -58,8 +58,7 @@ func (s *Source) writeRationales(path string, certificate *pb.Certificate, finde
 		}); position >= 0 {
 			recovered.Text, recovered.Leaves = earlier.Rationales[position].Text, earlier.Rationales[position].Leaves
 		} else {
-			position = slices.IndexFunc(queries, func(q rationale.Query) bool { return q.Voter == reference.Validator && q.Digest == reference.Digest })
-			finder.FindText(queries[position], func(text rationale.Text, err error) {
+			finder.FindAnyText(rationale.SelectQueries(queries, reference), func(text rationale.Text, err error) {
 				if recovered.Text, recovered.Leaves = string(text.Content), hex.EncodeToString(text.Leaves); errors.Is(err, rationale.ErrNotDurable) {
 					recovered.Error = "no archived bundle has the text"
 				} else if err != nil {

@@ -20,9 +20,7 @@ const (
 	bundleInterval = time.Second * minBundleCost / bytesPerSecond
 	// While no segment is sealed, the interval doubles with each slowdownBundleCount bundles beyond a full segment, at most maxSlowdownCount times.
 	slowdownBundleCount, maxSlowdownCount = 128, 3
-	// emptyOfferInterval is the time between two reports of a departed author that its queue is empty.
-	emptyOfferInterval = time.Second
-	tickInterval       = 100 * time.Millisecond
+	tickInterval                          = 100 * time.Millisecond
 	// The time between two polls of the holders doubles from minPollInterval to maxPollInterval.
 	minPollInterval, maxPollInterval = 500 * time.Millisecond, 2 * time.Second
 	// Slow rounds must cause no polls and further copies. So the first poll waits up to firstAcknowledgementTimeout for any acknowledgement
@@ -198,12 +196,6 @@ func (d *Disperser) startBundle() {
 	}
 	rationales, hasMore := d.config.Store.PeekRationales(ledger.MaxRationaleBundleBytes - headerBytes)
 	if len(rationales) == 0 {
-		if holders := d.listHolders(); !holders.Contains(d.config.Self) { // The handover waits for this offer.
-			d.nextAt = now + emptyOfferInterval
-			for holder := range holders.All() {
-				d.sendOffer(holder, &pb.RationaleOffer{})
-			}
-		}
 		return
 	}
 	if d.isEncoding = true; !hasMore {

@@ -37,6 +37,8 @@ type Query struct {
 	NeedsSalt bool
 	// VotedAtMs is the timestamp of the voter's ballot. It only shortens the search.
 	VotedAtMs int64
+	// BatchRoot and Inline are the shard root that the ballot announces and the ciphertexts that it carries, or nil.
+	BatchRoot, Inline []byte
 	// Queued is this validator's undispersed record with Digest, or nil. It is searched first.
 	Queued []byte
 }
@@ -46,6 +48,15 @@ type Text struct {
 	Content, Leaves []byte
 	// IsQueued means that the text is from Query.Queued.
 	IsQueued bool
+}
+
+// searchBundle also searches the texts that departed validators have handed over.
+func (q Query) searchBundle(sections []byte) Text {
+	text := q.searchSections(sections)
+	for content, remaining, isFound := cutWrapper(sections); isFound && text.Content == nil; content, remaining, isFound = cutWrapper(remaining) {
+		text = q.searchSections(content)
+	}
+	return text
 }
 
 func (q Query) searchSections(sections []byte) Text {
@@ -65,20 +76,38 @@ func ListQueries(certificate *pb.Certificate) (queries []Query, err error) {
 		if err = cmp.Or(listErr, err); err != nil {
 			return nil, err
 		}
+		query := Query{
+			Entry: certificate.GetEntry(), Key: key, NeedsSalt: needsSalt,
+			VotedAtMs: body.GetTimestampMs(),
+		}
 		for _, reference := range references {
-			queries = append(queries, Query{Entry: certificate.GetEntry(), Voter: reference.Validator, Digest: reference.Digest, Key: key, NeedsSalt: needsSalt, VotedAtMs: body.GetTimestampMs()})
+			query.Voter, query.Digest = reference.Validator, reference.Digest
+			queries = append(queries, query)
 		}
 	}
 	return queries, nil
 }
 
-// ListCandidatesFunc is archive.Service.ListRationaleCandidates, or its offline counterpart.
-type ListCandidatesFunc func(entry *pb.Entry, firstHeight uint64, done func(archive.RationaleCandidates, error))
+// SelectQueries returns the elements of the result of ListQueries that belong to one reference of the certificate.
+func SelectQueries(queries []Query, reference verify.RationaleReference) []Query {
+	return slices.DeleteFunc(slices.Clone(queries), func(q Query) bool {
+		return q.Voter != reference.Validator || q.Digest != reference.Digest
+	})
+}
 
-// Finder reads texts from durable bundles. It is safe for concurrent use if its functions are.
+// Index is a read.RationaleIndex.
+type Index interface {
+	FindBundle(entry *pb.Entry, root []byte, done func(*pb.RationaleBundle, error))
+	ListCandidates(entry *pb.Entry, firstHeight uint64, done func(archive.RationaleCandidates, error))
+}
+
+// Finder reads texts. It is safe for concurrent use if its functions are.
+//
+// From protocol version 6 on, a ballot has its ciphertexts or names their bundle. Earlier ballots do neither,
+// so the Finder then tries the bundles whose heights match.
 type Finder struct {
 	log              *genesis.Log
-	listCandidates   ListCandidatesFunc
+	index            Index
 	retrieveBundle   func(durable *pb.RationaleBundle, done func(packed []byte, err error))
 	retrieveEvidence func(entry *pb.Entry, done func(*bundle.Bundle, error))
 	// packedByRoot serves the reads of consecutive entries, whose texts share their bundles.
@@ -86,14 +115,14 @@ type Finder struct {
 }
 
 // NewFinder takes the functions that restore the content of a bundle and the evidence of an entry from either tier.
-func NewFinder(log *genesis.Log, listCandidates ListCandidatesFunc, retrieveBundle func(*pb.RationaleBundle, func([]byte, error)),
+func NewFinder(log *genesis.Log, index Index, retrieveBundle func(*pb.RationaleBundle, func([]byte, error)),
 	retrieveEvidence func(*pb.Entry, func(*bundle.Bundle, error)),
 ) *Finder {
 	cache, _ := lru.New[string, []byte](cachedBundleCount) // It fails only if the size is not positive.
-	return &Finder{log: log, listCandidates: listCandidates, retrieveBundle: retrieveBundle, retrieveEvidence: retrieveEvidence, packedByRoot: cache}
+	return &Finder{log: log, index: index, retrieveBundle: retrieveBundle, retrieveEvidence: retrieveEvidence, packedByRoot: cache}
 }
 
-// FindText passes done the verified text. The error is ErrNotDurable only if every bundle that could have it was read.
+// FindText passes done the verified text. The error is ErrNotDurable only if all that could have it was read.
 func (f *Finder) FindText(query Query, done func(Text, error)) {
 	if query.NeedsSalt {
 		f.retrieveEvidence(query.Entry, func(evidence *bundle.Bundle, err error) {
@@ -106,65 +135,115 @@ func (f *Finder) FindText(query Query, done func(Text, error)) {
 		})
 		return
 	}
+	s := &search{Finder: f, Query: query, done: done}
+	if s.finishWithText(query.Inline) {
+		return
+	}
 	if text := query.searchSections(query.Queued); text.Content != nil {
 		text.IsQueued = true
 		done(text, nil)
 		return
 	}
-	s := &search{Finder: f, Query: query, authors: oldrationales.ListCustodians(f.log, query.Entry.GetEpoch(), query.Voter), done: done}
-	s.searchFrom(query.Entry.GetDecision().GetFirstHeight())
+	s.searchNamedBundle(func() {
+		s.searchCandidates(query.Entry.GetDecision().GetFirstHeight(), func() {
+			done(Text{}, cmp.Or(s.firstErr, ErrNotDurable))
+		})
+	})
 }
 
+// FindAnyText is FindText for the ballots that have one vote, of which only one need have a durable text.
+func (f *Finder) FindAnyText(queries []Query, done func(Text, error)) {
+	f.FindText(queries[0], func(text Text, err error) {
+		if err == nil || len(queries) == 1 {
+			done(text, err)
+			return
+		}
+		f.FindAnyText(queries[1:], func(text Text, laterErr error) {
+			if errors.Is(laterErr, ErrNotDurable) {
+				laterErr = err
+			}
+			done(text, laterErr)
+		})
+	})
+}
+
+// search is one call of FindText. Each of its steps either runs done with the text, or calls next.
 type search struct {
 	*Finder
 	Query
-	// authors has the voter, and its successors, which may have converted a text of an earlier release.
-	authors []string
-	// early holds the bundles from well before the vote. They are read last, because a slow judge has one for each second that it took.
-	early    []*pb.RationaleBundle
+	// unlikely holds the bundles that are read last, from the last one: a slow judge has many from before its vote.
+	unlikely []*pb.RationaleBundle
+	// foreign holds the bundles of other authors, to which the voter may have handed over its queue.
+	foreign  []*pb.RationaleBundle
 	firstErr error
 	done     func(Text, error)
 }
 
-func (s *search) searchFrom(firstHeight uint64) {
-	s.listCandidates(s.Entry, firstHeight, func(page archive.RationaleCandidates, err error) {
+func (s *search) finishWithText(sections []byte) (isFound bool) {
+	text := s.searchBundle(sections)
+	if text.Content != nil {
+		s.done(text, nil)
+	}
+	return text.Content != nil
+}
+
+func (s *search) searchNamedBundle(next func()) {
+	if s.BatchRoot == nil {
+		next()
+		return
+	}
+	s.index.FindBundle(s.Entry, s.BatchRoot, func(durable *pb.RationaleBundle, err error) {
+		if s.firstErr = cmp.Or(s.firstErr, err); durable == nil {
+			next()
+		} else {
+			s.searchBundles([]*pb.RationaleBundle{durable}, next)
+		}
+	})
+}
+
+func (s *search) searchCandidates(firstHeight uint64, next func()) {
+	// The voter's successors may have converted a text of an earlier release.
+	authors := oldrationales.ListCustodians(s.log, s.Entry.GetEpoch(), s.Voter)
+	s.index.ListCandidates(s.Entry, firstHeight, func(page archive.RationaleCandidates, err error) {
 		var likely []*pb.RationaleBundle
 		for _, durable := range page.Bundles {
 			switch {
-			case !slices.Contains(s.authors, durable.GetAuthor()):
+			case !slices.Contains(authors, durable.GetAuthor()):
+				if s.hasDeparted(authors[0], durable.GetEpoch()) {
+					s.foreign = append(s.foreign, durable)
+				}
 			case durable.GetCreatedAtMs() < s.VotedAtMs-maxBallotDelayMs:
-				s.early = append(s.early, durable)
+				s.unlikely = append(s.unlikely, durable)
 			default:
 				likely = append(likely, durable)
 			}
 		}
-		s.firstErr = cmp.Or(s.firstErr, err)
-		if page.NextHeight == 0 {
-			slices.Reverse(s.early)
-			likely = append(likely, s.early...)
+		if s.firstErr = cmp.Or(s.firstErr, err); page.NextHeight != 0 {
+			s.searchBundles(likely, func() { s.searchCandidates(page.NextHeight, next) })
+			return
 		}
-		s.searchBundles(likely, page.NextHeight)
+		slices.Reverse(s.unlikely)
+		s.searchBundles(slices.Concat(likely, s.unlikely, s.foreign), next)
 	})
 }
 
-func (s *search) searchBundles(bundles []*pb.RationaleBundle, nextHeight uint64) {
+func (s *search) hasDeparted(name string, epoch uint64) bool {
+	_, isMember := s.log.FindEpoch(epoch).FindValidatorByName(name)
+	return !isMember
+}
+
+func (s *search) searchBundles(bundles []*pb.RationaleBundle, next func()) {
 	if len(bundles) == 0 {
-		if nextHeight == 0 {
-			s.done(Text{}, cmp.Or(s.firstErr, ErrNotDurable))
-		} else {
-			s.searchFrom(nextHeight)
-		}
+		next()
 		return
 	}
-	root := string(getShardRoot(bundles[0]))
+	root := string(bundles[0].GetEncoding().GetShardRoot())
 	searchContent := func(packed []byte, err error) {
 		if s.firstErr = cmp.Or(s.firstErr, err); err == nil {
 			s.packedByRoot.Add(root, packed)
 		}
-		if text := s.searchSections(getCiphertexts(packed)); text.Content != nil {
-			s.done(text, nil)
-		} else {
-			s.searchBundles(bundles[1:], nextHeight)
+		if !s.finishWithText(getCiphertexts(packed)) {
+			s.searchBundles(bundles[1:], next)
 		}
 	}
 	if packed, isCached := s.packedByRoot.Get(root); isCached {

@@ -18,10 +18,6 @@ import (
 )
 
 const (
-	// A departed author may be shut down or lie. IsComplete therefore waits for it only until it has been silent for
-	// departedSilenceTimeout, and for at most maxDepartedWait.
-	departedSilenceTimeout = 5 * time.Second
-	maxDepartedWait        = 10 * time.Minute
 	// acknowledgementFramingBytes bounds the tag and the length of an element of pb.RationaleAcknowledgements.
 	acknowledgementFramingBytes = 4
 )
@@ -44,8 +40,6 @@ type HolderConfig struct {
 	Send        SendFunc
 	// IsParticipating reports whether the replica may send ballots.
 	IsParticipating func() bool
-	// RepairShard appends this validator's shard of a durable bundle unless the stored one is valid, and runs done on the loop.
-	RepairShard func(durable *pb.RationaleBundle, done func(error))
 }
 
 // Holder stores this validator's shards of all authors' bundles, and acknowledges each in a ballot after its sync.
@@ -60,13 +54,9 @@ type Holder struct {
 	config HolderConfig
 	coder  *erasure.Coder
 	// authors is indexed like Log.ListPeers.
-	authors    []author
-	repairs    shardRepairs
-	conversion conversionReport
+	authors []author
 	// handledHeight is the finalized height at the latest HandleFinalized.
 	handledHeight uint64
-	// joinedAt is the last time at which the replica did not participate.
-	joinedAt time.Duration
 }
 
 type author struct {
@@ -75,11 +65,6 @@ type author struct {
 	// held is nil unless a shard awaits the durability of its bundle.
 	held        *heldShard
 	isVerifying bool
-	// isAwaited is set for a departed author until it has nothing left to disperse. offeredAt is the time of its latest offer.
-	isAwaited bool
-	offeredAt time.Duration
-	// hasFinished is set if the latest offer was empty.
-	hasFinished bool
 }
 
 type heldShard struct {
@@ -93,10 +78,9 @@ type heldShard struct {
 
 // NewHolder returns a Holder, whose methods are called on the loop.
 func NewHolder(config HolderConfig) *Holder {
-	h := &Holder{config: config, coder: newCoder(config.Log), repairs: shardRepairs{config: config}, joinedAt: config.GetElapsed()}
-	for peer, validator := range config.Log.ListPeers() {
-		isAwaited := peer >= config.Log.Committee.GetSize() && config.Log.FindJoinedValidators().Contains(config.Self)
-		h.authors = append(h.authors, author{name: validator.GetName(), isAwaited: isAwaited})
+	h := &Holder{config: config, coder: newCoder(config.Log)}
+	for _, validator := range config.Log.ListPeers() {
+		h.authors = append(h.authors, author{name: validator.GetName()})
 	}
 	return h
 }
@@ -112,8 +96,6 @@ func (h *Holder) getBudgetClock() budgetClock {
 // HandleOffer stores the data of an offer, or answers a poll. It asks for no data that it would refuse.
 func (h *Holder) HandleOffer(peer int, offer *pb.RationaleOffer) {
 	sender, offered := &h.authors[peer], offer.GetBundle()
-	sender.offeredAt, sender.isAwaited = h.config.GetElapsed(), offered != nil && peer >= h.config.Log.Committee.GetSize()
-	sender.hasFinished = offered == nil
 	if !ledger.IsValidRationaleEncoding(offered.GetEncoding()) || sender.isVerifying {
 		return
 	}
@@ -188,17 +170,14 @@ func (h *Holder) needsAcknowledgement(held *heldShard) bool {
 	return hasCapacity && !hasSameRoot(state.GetLastRationaleBundle(name), held.bundle) && !state.HasRationaleAcknowledgement(h.config.Self, held.bundle, held.isChecked)
 }
 
-// HasUnsent reports whether a shard awaits its acknowledgement, or the conversion its report.
+// HasUnsent reports whether a shard awaits its acknowledgement.
 func (h *Holder) HasUnsent() bool {
-	return h.needsConversionReport() || slices.ContainsFunc(h.authors, func(sender author) bool { return h.needsAcknowledgement(sender.held) })
+	return slices.ContainsFunc(h.authors, func(sender author) bool { return h.needsAcknowledgement(sender.held) })
 }
 
 // TakeUnsent returns the encoded acknowledgements for the ballot with this sequence, or nil.
 func (h *Holder) TakeUnsent(sequence uint64) []byte {
 	acknowledged, size := &pb.RationaleAcknowledgements{}, 0
-	if h.needsConversionReport() && h.config.Syncer.IsSynced(h.conversion.syncNumber) {
-		acknowledged.HasConverted, h.conversion.sentSequence, size = h.conversion.isFinished, sequence, acknowledgementFramingBytes
-	}
 	for offset := range h.authors { // The start rotates, so that a full ballot starves no author.
 		peer := int((sequence + uint64(offset)) % uint64(len(h.authors)))
 		held := h.authors[peer].held
@@ -222,55 +201,28 @@ func (h *Holder) TakeUnsent(sequence uint64) []byte {
 }
 
 // HandleFinalized takes the unsealed bundles of a ledger that has executed only finalized blocks.
-// It confirms the new ones of this validator and of departed ones, which have no ledger, and schedules the repair of those of which it holds no shard.
+// It confirms the new ones of this validator.
 func (h *Holder) HandleFinalized(unsealed []*pb.RationaleBundle) {
-	h.repairs.dropSealed(unsealed)
 	firstNew := sort.Search(len(unsealed), func(position int) bool { return unsealed[position].GetHeight() > h.handledHeight })
 	h.handledHeight = h.config.Finalized.GetHeight()
 	for _, durable := range unsealed[firstNew:] {
 		peer := slices.IndexFunc(h.authors, func(sender author) bool { return sender.name == durable.GetAuthor() })
 		if peer < 0 || h.authors[peer].held == nil || !hasSameRoot(h.authors[peer].held.bundle, durable) {
-			h.repairs.addBundle(durable)
 			continue
 		}
-		if !h.config.Syncer.IsSynced(h.authors[peer].held.syncNumber) {
-			h.repairs.addBundle(durable)
-		}
-		if h.authors[peer].held = nil; peer == h.config.Self || peer >= h.config.Log.Committee.GetSize() {
+		if h.authors[peer].held = nil; peer == h.config.Self {
 			h.sendReply(peer, durable, pb.RationaleProgress_RATIONALE_PROGRESS_DURABLE)
 		}
 	}
 }
 
-// RunMaintenance applies timeouts and starts repairs.
+// RunMaintenance applies timeouts.
 func (h *Holder) RunMaintenance() {
 	now := h.config.GetElapsed()
-	if h.config.IsParticipating() {
-		h.repairs.startRepairs()
-	} else {
-		h.joinedAt = now
-	}
 	for peer := range h.authors {
 		sender := &h.authors[peer]
 		if sender.held != nil && now >= sender.held.expiresAt {
 			sender.held = nil
 		}
-		sender.isAwaited = sender.isAwaited && now < max(sender.offeredAt, h.joinedAt)+departedSilenceTimeout
 	}
-}
-
-// IsComplete reports whether this validator has its shard of each unsealed bundle, and no departed author is still dispersing.
-func (h *Holder) IsComplete() bool {
-	awaitsDeparted := h.config.GetElapsed() < h.joinedAt+maxDepartedWait && slices.ContainsFunc(h.authors, func(sender author) bool { return sender.isAwaited })
-	return len(h.repairs.queue) == 0 && !awaitsDeparted
-}
-
-// ListFinishedDepartures returns the departed authors that have reported that they have nothing left to disperse.
-func (h *Holder) ListFinishedDepartures() (names []string) {
-	for _, sender := range h.authors[h.config.Log.Committee.GetSize():] {
-		if sender.hasFinished {
-			names = append(names, sender.name)
-		}
-	}
-	return names
 }

@@ -32,6 +32,7 @@ type archiverConfig struct {
 	Finalized       *execution.FinalizedLedger
 	Outbox          *mempool.Outbox
 	RationaleHolder *rationale.Holder
+	Rationales      *durableRationales
 	IsParticipating func() bool
 }
 
@@ -61,6 +62,7 @@ func (a *archiver) publishCatalog() {
 	unsealed := a.config.Speculative.ListUnsealedRationaleBundles()
 	a.service.SetUnsealedRationales(unsealed, a.config.Speculative.GetCheckpoint().GetHeight()+1)
 	a.config.RationaleHolder.HandleFinalized(unsealed)
+	a.config.Rationales.repairer.HandleFinalized(unsealed, a.config.Finalized.GetHeight(), a.config.IsParticipating())
 	a.oldHistory, a.unconverted = a.config.Speculative.GetOldHistory(), a.config.Speculative.ListUnconvertedValidators()
 	a.service.CheckSeal()
 	if a.config.Store.AdoptRedactions(a.config.Finalized.GetGovernance()) || catalog.GetEnd().Index != a.sealedSize {
@@ -85,6 +87,7 @@ func (a *archiver) getSealedSize() uint64 { return a.sealedSize }
 func (a *archiver) runMaintenance(missingEntries *pb.IndexRange) {
 	a.service.LocateRedactions()
 	a.service.ScanRetention(a.getCertificate())
+	a.config.Rationales.handover.RunMaintenance(a.config.IsParticipating())
 	if !a.config.IsParticipating() {
 		a.service.SuspendEviction()
 		a.service.LoadIndex()
@@ -96,7 +99,8 @@ func (a *archiver) runMaintenance(missingEntries *pb.IndexRange) {
 		SteadyClockMs: a.steadyClockMs, MissingEntries: missingEntries, Certificate: a.getCertificate(), OldHistory: a.oldHistory,
 	}
 	a.service.Advance(state)
-	a.config.RationaleHolder.ReportConversion(a.service.HasConvertedRationales())
+	a.config.Rationales.repairer.StartRepairs()
+	a.config.Rationales.conversion.ReportConversion(a.service.HasConvertedRationales())
 	a.requestAcknowledgement()
 }
 
@@ -118,11 +122,12 @@ func (a *archiver) findUnsent() []byte {
 	return nil
 }
 
-// takeUnsent returns the acknowledgement for the ballot with this sequence, or nil.
+// takeUnsent returns the value of Ballot.segment for the ballot with this sequence, or nil.
 func (a *archiver) takeUnsent(sequence uint64) []byte {
 	encoded := a.findUnsent()
-	if encoded != nil {
-		a.sentSequence = sequence
+	if encoded == nil {
+		return a.config.Rationales.conversion.TakeUnsent(sequence)
 	}
+	a.sentSequence = sequence
 	return encoded
 }

@@ -45,7 +45,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	}
 	status.JudgeFault, status.DegradedJudgeEndpoints = r.prober.describeFaults()
 	status.Archive.UnconvertedValidators = r.archiver.unconverted
-	status.CompletedHandovers, status.Archive.FinishedDepartures = r.listCompletedHandovers(), r.rationales.holder.ListFinishedDepartures()
+	status.CompletedHandovers, status.Archive.FinishedDepartures = r.listCompletedHandovers(), r.archiver.config.Rationales.handover.ListFinishedDepartures()
 	for _, departed := range r.config.Log.ListPeers()[len(validators):] {
 		if name := departed.GetName(); !slices.Contains(status.Archive.FinishedDepartures, name) || slices.Contains(status.Archive.UnconvertedDepartures, name) {
 			status.Archive.UnfinishedDepartures = append(status.Archive.UnfinishedDepartures, name)

@@ -86,7 +86,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 	r.connectRationales()
 	r.archiver = newArchiver(archiverConfig{
 		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Outbox: r.outbox, IsParticipating: r.IsParticipating,
-		RationaleHolder: r.rationales.holder,
+		RationaleHolder: r.rationales.holder, Rationales: r.newDurableRationales(),
 	}, r.archive)
 	r.retriever = &retriever{
 		environment: r.environment, finalized: r.finalized, evidence: r.evidence, archive: r.archive, getSealedSize: r.archiver.getSealedSize,

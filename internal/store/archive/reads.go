@@ -6,7 +6,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -55,16 +54,14 @@ func (s *Service) AwaitsConversion(index uint64) bool {
 	return s.converter.AwaitsConversion(index)
 }
 
-// ListRationaleCandidates passes done the page of the first segment from firstHeight on that may have candidates, or else that of the unsealed bundles.
-func (s *Service) ListRationaleCandidates(entry *pb.Entry, firstHeight uint64, done func(read.RationaleCandidates, error)) {
-	unsealed := s.sealer.UnsealedRationales
-	Read(s, func(r *read.Reader) (read.RationaleCandidates, error) {
-		page, err := r.FindRationaleCandidates(r.Catalog, entry, firstHeight)
-		if err == nil && page.NextHeight == 0 {
-			page.Bundles = read.SelectRationalesOf(unsealed.SelectHeights(firstHeight, format.AllHeights), entry)
-		}
-		return page, err
-	}, done)
+// GetRationaleIndex returns the index of the durable rationales in both tiers. Its methods are called on the loop.
+func (s *Service) GetRationaleIndex() read.RationaleIndex {
+	return read.RationaleIndex{
+		GetUnsealed: func() format.RationaleList { return s.sealer.UnsealedRationales },
+		RunRead: func(operation func(*read.Reader) error, done func(error)) {
+			Read(s, func(r *read.Reader) (struct{}, error) { return struct{}{}, operation(r) }, func(_ struct{}, err error) { done(err) })
+		},
+	}
 }
 
 // NewReader returns a Reader that has fetched nothing. It is safe for concurrent use.

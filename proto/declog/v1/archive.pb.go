@@ -48,7 +48,7 @@ type Segment struct {
 	// Ledger time and the steady clock at the quorum's acknowledgement. They are set only in the catalog.
 	SealedAtMs            int64 `protobuf:"varint,15,opt,name=sealed_at_ms,json=sealedAtMs,proto3" json:"sealed_at_ms,omitempty"`
 	SealedAtSteadyClockMs int64 `protobuf:"varint,16,opt,name=sealed_at_steady_clock_ms,json=sealedAtSteadyClockMs,proto3" json:"sealed_at_steady_clock_ms,omitempty"`
-	// The length of the header's rationale_bundles.
+	// The number of rationale bundles that the header and its stripes list.
 	RationaleBundleCount uint32 `protobuf:"varint,17,opt,name=rationale_bundle_count,json=rationaleBundleCount,proto3" json:"rationale_bundle_count,omitempty"`
 	// Contains the heights of all rationale bundles in the subtree.
 	SubtreeRationaleHeights *RationaleHeights `protobuf:"bytes,18,opt,name=subtree_rationale_heights,json=subtreeRationaleHeights,proto3" json:"subtree_rationale_heights,omitempty"`
@@ -333,9 +333,12 @@ type SegmentHeader struct {
 	BlockStripes []*BlockStripe `protobuf:"bytes,3,rep,name=block_stripes,json=blockStripes,proto3" json:"block_stripes,omitempty"`
 	// A StripeFilters.
 	Filters *Extent `protobuf:"bytes,4,opt,name=filters,proto3" json:"filters,omitempty"`
-	// The bundles that the segment's blocks made durable. Their shards follow each other from rationale_offset, without proofs.
+	// The bundles that the segment's blocks before version 6 made durable. Their shards follow each other from
+	// rationale_offset, without proofs.
 	RationaleBundles []*RationaleBundle `protobuf:"bytes,5,rep,name=rationale_bundles,json=rationaleBundles,proto3" json:"rationale_bundles,omitempty"`
 	RationaleOffset  uint64             `protobuf:"varint,6,opt,name=rationale_offset,json=rationaleOffset,proto3" json:"rationale_offset,omitempty"`
+	// The bundles that its later blocks made durable.
+	RationaleStripes []*RationaleStripe `protobuf:"bytes,7,rep,name=rationale_stripes,json=rationaleStripes,proto3" json:"rationale_stripes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -412,6 +415,139 @@ func (x *SegmentHeader) GetRationaleOffset() uint64 {
 	return 0
 }
 
+func (x *SegmentHeader) GetRationaleStripes() []*RationaleStripe {
+	if x != nil {
+		return x.RationaleStripes
+	}
+	return nil
+}
+
+// RationaleStripe locates consecutive rationale bundles of a segment.
+type RationaleStripe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of the segment's bundles up to the last one of this stripe.
+	EndPosition uint32 `protobuf:"varint,1,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
+	// Contains the height of each bundle.
+	DurableHeights *IndexRange `protobuf:"bytes,2,opt,name=durable_heights,json=durableHeights,proto3" json:"durable_heights,omitempty"`
+	// Contains the heights of each bundle.
+	Heights *RationaleHeights `protobuf:"bytes,3,opt,name=heights,proto3" json:"heights,omitempty"`
+	// The shards of the bundles follow each other from here, without proofs, and end at the unit.
+	ShardsOffset uint64 `protobuf:"varint,4,opt,name=shards_offset,json=shardsOffset,proto3" json:"shards_offset,omitempty"`
+	// A RationaleBundleList.
+	Bundles       *Extent `protobuf:"bytes,5,opt,name=bundles,proto3" json:"bundles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RationaleStripe) Reset() {
+	*x = RationaleStripe{}
+	mi := &file_declog_v1_archive_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RationaleStripe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RationaleStripe) ProtoMessage() {}
+
+func (x *RationaleStripe) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_archive_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RationaleStripe.ProtoReflect.Descriptor instead.
+func (*RationaleStripe) Descriptor() ([]byte, []int) {
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RationaleStripe) GetEndPosition() uint32 {
+	if x != nil {
+		return x.EndPosition
+	}
+	return 0
+}
+
+func (x *RationaleStripe) GetDurableHeights() *IndexRange {
+	if x != nil {
+		return x.DurableHeights
+	}
+	return nil
+}
+
+func (x *RationaleStripe) GetHeights() *RationaleHeights {
+	if x != nil {
+		return x.Heights
+	}
+	return nil
+}
+
+func (x *RationaleStripe) GetShardsOffset() uint64 {
+	if x != nil {
+		return x.ShardsOffset
+	}
+	return 0
+}
+
+func (x *RationaleStripe) GetBundles() *Extent {
+	if x != nil {
+		return x.Bundles
+	}
+	return nil
+}
+
+type RationaleBundleList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bundles       []*RationaleBundle     `protobuf:"bytes,1,rep,name=bundles,proto3" json:"bundles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RationaleBundleList) Reset() {
+	*x = RationaleBundleList{}
+	mi := &file_declog_v1_archive_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RationaleBundleList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RationaleBundleList) ProtoMessage() {}
+
+func (x *RationaleBundleList) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_archive_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RationaleBundleList.ProtoReflect.Descriptor instead.
+func (*RationaleBundleList) Descriptor() ([]byte, []int) {
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RationaleBundleList) GetBundles() []*RationaleBundle {
+	if x != nil {
+		return x.Bundles
+	}
+	return nil
+}
+
 type EntryStripe struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	EndIndex  uint64                 `protobuf:"varint,1,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
@@ -428,7 +564,7 @@ type EntryStripe struct {
 
 func (x *EntryStripe) Reset() {
 	*x = EntryStripe{}
-	mi := &file_declog_v1_archive_proto_msgTypes[4]
+	mi := &file_declog_v1_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +576,7 @@ func (x *EntryStripe) String() string {
 func (*EntryStripe) ProtoMessage() {}
 
 func (x *EntryStripe) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[4]
+	mi := &file_declog_v1_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +589,7 @@ func (x *EntryStripe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryStripe.ProtoReflect.Descriptor instead.
 func (*EntryStripe) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EntryStripe) GetEndIndex() uint64 {
@@ -502,7 +638,7 @@ type BlockStripe struct {
 
 func (x *BlockStripe) Reset() {
 	*x = BlockStripe{}
-	mi := &file_declog_v1_archive_proto_msgTypes[5]
+	mi := &file_declog_v1_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +650,7 @@ func (x *BlockStripe) String() string {
 func (*BlockStripe) ProtoMessage() {}
 
 func (x *BlockStripe) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[5]
+	mi := &file_declog_v1_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +663,7 @@ func (x *BlockStripe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockStripe.ProtoReflect.Descriptor instead.
 func (*BlockStripe) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BlockStripe) GetEndHeight() uint64 {
@@ -554,7 +690,7 @@ type BlockList struct {
 
 func (x *BlockList) Reset() {
 	*x = BlockList{}
-	mi := &file_declog_v1_archive_proto_msgTypes[6]
+	mi := &file_declog_v1_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +702,7 @@ func (x *BlockList) String() string {
 func (*BlockList) ProtoMessage() {}
 
 func (x *BlockList) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[6]
+	mi := &file_declog_v1_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +715,7 @@ func (x *BlockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockList.ProtoReflect.Descriptor instead.
 func (*BlockList) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BlockList) GetBlocks() []*Block {
@@ -599,7 +735,7 @@ type StripeFilters struct {
 
 func (x *StripeFilters) Reset() {
 	*x = StripeFilters{}
-	mi := &file_declog_v1_archive_proto_msgTypes[7]
+	mi := &file_declog_v1_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +747,7 @@ func (x *StripeFilters) String() string {
 func (*StripeFilters) ProtoMessage() {}
 
 func (x *StripeFilters) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[7]
+	mi := &file_declog_v1_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +760,7 @@ func (x *StripeFilters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripeFilters.ProtoReflect.Descriptor instead.
 func (*StripeFilters) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StripeFilters) GetFilters() [][]byte {
@@ -646,7 +782,7 @@ type SegmentTrailer struct {
 
 func (x *SegmentTrailer) Reset() {
 	*x = SegmentTrailer{}
-	mi := &file_declog_v1_archive_proto_msgTypes[8]
+	mi := &file_declog_v1_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +794,7 @@ func (x *SegmentTrailer) String() string {
 func (*SegmentTrailer) ProtoMessage() {}
 
 func (x *SegmentTrailer) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[8]
+	mi := &file_declog_v1_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +807,7 @@ func (x *SegmentTrailer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentTrailer.ProtoReflect.Descriptor instead.
 func (*SegmentTrailer) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SegmentTrailer) GetLogId() []byte {
@@ -708,7 +844,7 @@ type RationaleList struct {
 
 func (x *RationaleList) Reset() {
 	*x = RationaleList{}
-	mi := &file_declog_v1_archive_proto_msgTypes[9]
+	mi := &file_declog_v1_archive_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +856,7 @@ func (x *RationaleList) String() string {
 func (*RationaleList) ProtoMessage() {}
 
 func (x *RationaleList) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[9]
+	mi := &file_declog_v1_archive_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +869,7 @@ func (x *RationaleList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RationaleList.ProtoReflect.Descriptor instead.
 func (*RationaleList) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RationaleList) GetVersion() uint32 {
@@ -776,7 +912,7 @@ type RationaleShard struct {
 
 func (x *RationaleShard) Reset() {
 	*x = RationaleShard{}
-	mi := &file_declog_v1_archive_proto_msgTypes[10]
+	mi := &file_declog_v1_archive_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +924,7 @@ func (x *RationaleShard) String() string {
 func (*RationaleShard) ProtoMessage() {}
 
 func (x *RationaleShard) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[10]
+	mi := &file_declog_v1_archive_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +937,7 @@ func (x *RationaleShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RationaleShard.ProtoReflect.Descriptor instead.
 func (*RationaleShard) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RationaleShard) GetCustodian() string {
@@ -856,7 +992,7 @@ type RationalePage struct {
 
 func (x *RationalePage) Reset() {
 	*x = RationalePage{}
-	mi := &file_declog_v1_archive_proto_msgTypes[11]
+	mi := &file_declog_v1_archive_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +1004,7 @@ func (x *RationalePage) String() string {
 func (*RationalePage) ProtoMessage() {}
 
 func (x *RationalePage) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[11]
+	mi := &file_declog_v1_archive_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +1017,7 @@ func (x *RationalePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RationalePage.ProtoReflect.Descriptor instead.
 func (*RationalePage) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RationalePage) GetShards() []*RationaleShard {
@@ -915,7 +1051,7 @@ type ArchiveState struct {
 
 func (x *ArchiveState) Reset() {
 	*x = ArchiveState{}
-	mi := &file_declog_v1_archive_proto_msgTypes[12]
+	mi := &file_declog_v1_archive_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1063,7 @@ func (x *ArchiveState) String() string {
 func (*ArchiveState) ProtoMessage() {}
 
 func (x *ArchiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[12]
+	mi := &file_declog_v1_archive_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1076,7 @@ func (x *ArchiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveState.ProtoReflect.Descriptor instead.
 func (*ArchiveState) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ArchiveState) GetCatalog() []*Segment {
@@ -1013,7 +1149,7 @@ type LongDecision struct {
 
 func (x *LongDecision) Reset() {
 	*x = LongDecision{}
-	mi := &file_declog_v1_archive_proto_msgTypes[13]
+	mi := &file_declog_v1_archive_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1161,7 @@ func (x *LongDecision) String() string {
 func (*LongDecision) ProtoMessage() {}
 
 func (x *LongDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[13]
+	mi := &file_declog_v1_archive_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1174,7 @@ func (x *LongDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongDecision.ProtoReflect.Descriptor instead.
 func (*LongDecision) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LongDecision) GetFirstHeight() uint64 {
@@ -1080,7 +1216,7 @@ type SegmentAcknowledgement struct {
 
 func (x *SegmentAcknowledgement) Reset() {
 	*x = SegmentAcknowledgement{}
-	mi := &file_declog_v1_archive_proto_msgTypes[14]
+	mi := &file_declog_v1_archive_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1228,7 @@ func (x *SegmentAcknowledgement) String() string {
 func (*SegmentAcknowledgement) ProtoMessage() {}
 
 func (x *SegmentAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[14]
+	mi := &file_declog_v1_archive_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1241,7 @@ func (x *SegmentAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentAcknowledgement.ProtoReflect.Descriptor instead.
 func (*SegmentAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SegmentAcknowledgement) GetValidator() uint32 {
@@ -1136,7 +1272,7 @@ type ArchiveMessage struct {
 
 func (x *ArchiveMessage) Reset() {
 	*x = ArchiveMessage{}
-	mi := &file_declog_v1_archive_proto_msgTypes[15]
+	mi := &file_declog_v1_archive_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1284,7 @@ func (x *ArchiveMessage) String() string {
 func (*ArchiveMessage) ProtoMessage() {}
 
 func (x *ArchiveMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[15]
+	mi := &file_declog_v1_archive_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1297,7 @@ func (x *ArchiveMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveMessage.ProtoReflect.Descriptor instead.
 func (*ArchiveMessage) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ArchiveMessage) GetBody() isArchiveMessage_Body {
@@ -1261,7 +1397,7 @@ type SegmentReadRequest struct {
 
 func (x *SegmentReadRequest) Reset() {
 	*x = SegmentReadRequest{}
-	mi := &file_declog_v1_archive_proto_msgTypes[16]
+	mi := &file_declog_v1_archive_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1409,7 @@ func (x *SegmentReadRequest) String() string {
 func (*SegmentReadRequest) ProtoMessage() {}
 
 func (x *SegmentReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[16]
+	mi := &file_declog_v1_archive_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1422,7 @@ func (x *SegmentReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReadRequest.ProtoReflect.Descriptor instead.
 func (*SegmentReadRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SegmentReadRequest) GetRequestId() uint64 {
@@ -1448,7 +1584,7 @@ type SegmentReadResponse struct {
 
 func (x *SegmentReadResponse) Reset() {
 	*x = SegmentReadResponse{}
-	mi := &file_declog_v1_archive_proto_msgTypes[17]
+	mi := &file_declog_v1_archive_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1596,7 @@ func (x *SegmentReadResponse) String() string {
 func (*SegmentReadResponse) ProtoMessage() {}
 
 func (x *SegmentReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[17]
+	mi := &file_declog_v1_archive_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1609,7 @@ func (x *SegmentReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReadResponse.ProtoReflect.Descriptor instead.
 func (*SegmentReadResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SegmentReadResponse) GetRequestId() uint64 {
@@ -1552,7 +1688,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_declog_v1_archive_proto_msgTypes[18]
+	mi := &file_declog_v1_archive_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1700,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[18]
+	mi := &file_declog_v1_archive_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1713,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{18}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Holdings) GetMissingSegments() []*IndexRange {
@@ -1646,7 +1782,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_declog_v1_archive_proto_msgTypes[19]
+	mi := &file_declog_v1_archive_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1794,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[19]
+	mi := &file_declog_v1_archive_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1807,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{19}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ArchiveStatus) GetSealedSegments() uint64 {
@@ -1851,7 +1987,7 @@ type IndexManifest struct {
 
 func (x *IndexManifest) Reset() {
 	*x = IndexManifest{}
-	mi := &file_declog_v1_archive_proto_msgTypes[20]
+	mi := &file_declog_v1_archive_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1999,7 @@ func (x *IndexManifest) String() string {
 func (*IndexManifest) ProtoMessage() {}
 
 func (x *IndexManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[20]
+	mi := &file_declog_v1_archive_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +2012,7 @@ func (x *IndexManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexManifest.ProtoReflect.Descriptor instead.
 func (*IndexManifest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{20}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IndexManifest) GetVersion() uint32 {
@@ -1930,7 +2066,7 @@ type IndexTable struct {
 
 func (x *IndexTable) Reset() {
 	*x = IndexTable{}
-	mi := &file_declog_v1_archive_proto_msgTypes[21]
+	mi := &file_declog_v1_archive_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2078,7 @@ func (x *IndexTable) String() string {
 func (*IndexTable) ProtoMessage() {}
 
 func (x *IndexTable) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[21]
+	mi := &file_declog_v1_archive_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2091,7 @@ func (x *IndexTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexTable.ProtoReflect.Descriptor instead.
 func (*IndexTable) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{21}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IndexTable) GetLastKey() []byte {
@@ -2004,7 +2140,7 @@ type IndexObjectRequest struct {
 
 func (x *IndexObjectRequest) Reset() {
 	*x = IndexObjectRequest{}
-	mi := &file_declog_v1_archive_proto_msgTypes[22]
+	mi := &file_declog_v1_archive_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2152,7 @@ func (x *IndexObjectRequest) String() string {
 func (*IndexObjectRequest) ProtoMessage() {}
 
 func (x *IndexObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[22]
+	mi := &file_declog_v1_archive_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2165,7 @@ func (x *IndexObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexObjectRequest.ProtoReflect.Descriptor instead.
 func (*IndexObjectRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{22}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IndexObjectRequest) GetSegments() *IndexRange {
@@ -2084,7 +2220,7 @@ type SearchQuery struct {
 
 func (x *SearchQuery) Reset() {
 	*x = SearchQuery{}
-	mi := &file_declog_v1_archive_proto_msgTypes[23]
+	mi := &file_declog_v1_archive_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2232,7 @@ func (x *SearchQuery) String() string {
 func (*SearchQuery) ProtoMessage() {}
 
 func (x *SearchQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_archive_proto_msgTypes[23]
+	mi := &file_declog_v1_archive_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2245,7 @@ func (x *SearchQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchQuery.ProtoReflect.Descriptor instead.
 func (*SearchQuery) Descriptor() ([]byte, []int) {
-	return file_declog_v1_archive_proto_rawDescGZIP(), []int{23}
+	return file_declog_v1_archive_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SearchQuery) GetProposalId() []byte {
@@ -2259,14 +2395,23 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\bTreeNode\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"\xda\x02\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"\xa3\x03\n" +
 	"\rSegmentHeader\x12.\n" +
 	"\bchildren\x18\x01 \x03(\v2\x12.declog.v1.SegmentR\bchildren\x12;\n" +
 	"\rentry_stripes\x18\x02 \x03(\v2\x16.declog.v1.EntryStripeR\fentryStripes\x12;\n" +
 	"\rblock_stripes\x18\x03 \x03(\v2\x16.declog.v1.BlockStripeR\fblockStripes\x12+\n" +
 	"\afilters\x18\x04 \x01(\v2\x11.declog.v1.ExtentR\afilters\x12G\n" +
 	"\x11rationale_bundles\x18\x05 \x03(\v2\x1a.declog.v1.RationaleBundleR\x10rationaleBundles\x12)\n" +
-	"\x10rationale_offset\x18\x06 \x01(\x04R\x0frationaleOffset\"\xcb\x01\n" +
+	"\x10rationale_offset\x18\x06 \x01(\x04R\x0frationaleOffset\x12G\n" +
+	"\x11rationale_stripes\x18\a \x03(\v2\x1a.declog.v1.RationaleStripeR\x10rationaleStripes\"\xfd\x01\n" +
+	"\x0fRationaleStripe\x12!\n" +
+	"\fend_position\x18\x01 \x01(\rR\vendPosition\x12>\n" +
+	"\x0fdurable_heights\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0edurableHeights\x125\n" +
+	"\aheights\x18\x03 \x01(\v2\x1b.declog.v1.RationaleHeightsR\aheights\x12#\n" +
+	"\rshards_offset\x18\x04 \x01(\x04R\fshardsOffset\x12+\n" +
+	"\abundles\x18\x05 \x01(\v2\x11.declog.v1.ExtentR\abundles\"K\n" +
+	"\x13RationaleBundleList\x124\n" +
+	"\abundles\x18\x01 \x03(\v2\x1a.declog.v1.RationaleBundleR\abundles\"\xcb\x01\n" +
 	"\vEntryStripe\x12\x1b\n" +
 	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12\x1e\n" +
 	"\vend_time_ms\x18\x02 \x01(\x03R\tendTimeMs\x12+\n" +
@@ -2448,84 +2593,91 @@ func file_declog_v1_archive_proto_rawDescGZIP() []byte {
 	return file_declog_v1_archive_proto_rawDescData
 }
 
-var file_declog_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_declog_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_declog_v1_archive_proto_goTypes = []any{
 	(*Segment)(nil),                // 0: declog.v1.Segment
 	(*Extent)(nil),                 // 1: declog.v1.Extent
 	(*TreeNode)(nil),               // 2: declog.v1.TreeNode
 	(*SegmentHeader)(nil),          // 3: declog.v1.SegmentHeader
-	(*EntryStripe)(nil),            // 4: declog.v1.EntryStripe
-	(*BlockStripe)(nil),            // 5: declog.v1.BlockStripe
-	(*BlockList)(nil),              // 6: declog.v1.BlockList
-	(*StripeFilters)(nil),          // 7: declog.v1.StripeFilters
-	(*SegmentTrailer)(nil),         // 8: declog.v1.SegmentTrailer
-	(*RationaleList)(nil),          // 9: declog.v1.RationaleList
-	(*RationaleShard)(nil),         // 10: declog.v1.RationaleShard
-	(*RationalePage)(nil),          // 11: declog.v1.RationalePage
-	(*ArchiveState)(nil),           // 12: declog.v1.ArchiveState
-	(*LongDecision)(nil),           // 13: declog.v1.LongDecision
-	(*SegmentAcknowledgement)(nil), // 14: declog.v1.SegmentAcknowledgement
-	(*ArchiveMessage)(nil),         // 15: declog.v1.ArchiveMessage
-	(*SegmentReadRequest)(nil),     // 16: declog.v1.SegmentReadRequest
-	(*SegmentReadResponse)(nil),    // 17: declog.v1.SegmentReadResponse
-	(*Holdings)(nil),               // 18: declog.v1.Holdings
-	(*ArchiveStatus)(nil),          // 19: declog.v1.ArchiveStatus
-	(*IndexManifest)(nil),          // 20: declog.v1.IndexManifest
-	(*IndexTable)(nil),             // 21: declog.v1.IndexTable
-	(*IndexObjectRequest)(nil),     // 22: declog.v1.IndexObjectRequest
-	(*SearchQuery)(nil),            // 23: declog.v1.SearchQuery
-	(*RationaleHeights)(nil),       // 24: declog.v1.RationaleHeights
-	(*Encoding)(nil),               // 25: declog.v1.Encoding
-	(*RationaleBundle)(nil),        // 26: declog.v1.RationaleBundle
-	(*Block)(nil),                  // 27: declog.v1.Block
-	(*Shard)(nil),                  // 28: declog.v1.Shard
-	(*RationaleState)(nil),         // 29: declog.v1.RationaleState
-	(*IndexRange)(nil),             // 30: declog.v1.IndexRange
-	(Outcome)(0),                   // 31: declog.v1.Outcome
+	(*RationaleStripe)(nil),        // 4: declog.v1.RationaleStripe
+	(*RationaleBundleList)(nil),    // 5: declog.v1.RationaleBundleList
+	(*EntryStripe)(nil),            // 6: declog.v1.EntryStripe
+	(*BlockStripe)(nil),            // 7: declog.v1.BlockStripe
+	(*BlockList)(nil),              // 8: declog.v1.BlockList
+	(*StripeFilters)(nil),          // 9: declog.v1.StripeFilters
+	(*SegmentTrailer)(nil),         // 10: declog.v1.SegmentTrailer
+	(*RationaleList)(nil),          // 11: declog.v1.RationaleList
+	(*RationaleShard)(nil),         // 12: declog.v1.RationaleShard
+	(*RationalePage)(nil),          // 13: declog.v1.RationalePage
+	(*ArchiveState)(nil),           // 14: declog.v1.ArchiveState
+	(*LongDecision)(nil),           // 15: declog.v1.LongDecision
+	(*SegmentAcknowledgement)(nil), // 16: declog.v1.SegmentAcknowledgement
+	(*ArchiveMessage)(nil),         // 17: declog.v1.ArchiveMessage
+	(*SegmentReadRequest)(nil),     // 18: declog.v1.SegmentReadRequest
+	(*SegmentReadResponse)(nil),    // 19: declog.v1.SegmentReadResponse
+	(*Holdings)(nil),               // 20: declog.v1.Holdings
+	(*ArchiveStatus)(nil),          // 21: declog.v1.ArchiveStatus
+	(*IndexManifest)(nil),          // 22: declog.v1.IndexManifest
+	(*IndexTable)(nil),             // 23: declog.v1.IndexTable
+	(*IndexObjectRequest)(nil),     // 24: declog.v1.IndexObjectRequest
+	(*SearchQuery)(nil),            // 25: declog.v1.SearchQuery
+	(*RationaleHeights)(nil),       // 26: declog.v1.RationaleHeights
+	(*Encoding)(nil),               // 27: declog.v1.Encoding
+	(*RationaleBundle)(nil),        // 28: declog.v1.RationaleBundle
+	(*IndexRange)(nil),             // 29: declog.v1.IndexRange
+	(*Block)(nil),                  // 30: declog.v1.Block
+	(*Shard)(nil),                  // 31: declog.v1.Shard
+	(*RationaleState)(nil),         // 32: declog.v1.RationaleState
+	(Outcome)(0),                   // 33: declog.v1.Outcome
 }
 var file_declog_v1_archive_proto_depIdxs = []int32{
 	1,  // 0: declog.v1.Segment.header:type_name -> declog.v1.Extent
 	2,  // 1: declog.v1.Segment.nodes:type_name -> declog.v1.TreeNode
-	24, // 2: declog.v1.Segment.subtree_rationale_heights:type_name -> declog.v1.RationaleHeights
-	25, // 3: declog.v1.Extent.encoding:type_name -> declog.v1.Encoding
+	26, // 2: declog.v1.Segment.subtree_rationale_heights:type_name -> declog.v1.RationaleHeights
+	27, // 3: declog.v1.Extent.encoding:type_name -> declog.v1.Encoding
 	0,  // 4: declog.v1.SegmentHeader.children:type_name -> declog.v1.Segment
-	4,  // 5: declog.v1.SegmentHeader.entry_stripes:type_name -> declog.v1.EntryStripe
-	5,  // 6: declog.v1.SegmentHeader.block_stripes:type_name -> declog.v1.BlockStripe
+	6,  // 5: declog.v1.SegmentHeader.entry_stripes:type_name -> declog.v1.EntryStripe
+	7,  // 6: declog.v1.SegmentHeader.block_stripes:type_name -> declog.v1.BlockStripe
 	1,  // 7: declog.v1.SegmentHeader.filters:type_name -> declog.v1.Extent
-	26, // 8: declog.v1.SegmentHeader.rationale_bundles:type_name -> declog.v1.RationaleBundle
-	1,  // 9: declog.v1.EntryStripe.entries:type_name -> declog.v1.Extent
-	2,  // 10: declog.v1.EntryStripe.nodes:type_name -> declog.v1.TreeNode
-	1,  // 11: declog.v1.BlockStripe.blocks:type_name -> declog.v1.Extent
-	27, // 12: declog.v1.BlockList.blocks:type_name -> declog.v1.Block
-	0,  // 13: declog.v1.SegmentTrailer.segment:type_name -> declog.v1.Segment
-	25, // 14: declog.v1.RationaleShard.encoding:type_name -> declog.v1.Encoding
-	28, // 15: declog.v1.RationaleShard.shard:type_name -> declog.v1.Shard
-	10, // 16: declog.v1.RationalePage.shards:type_name -> declog.v1.RationaleShard
-	0,  // 17: declog.v1.ArchiveState.catalog:type_name -> declog.v1.Segment
-	14, // 18: declog.v1.ArchiveState.acknowledgements:type_name -> declog.v1.SegmentAcknowledgement
-	29, // 19: declog.v1.ArchiveState.rationales:type_name -> declog.v1.RationaleState
-	13, // 20: declog.v1.ArchiveState.long_decisions:type_name -> declog.v1.LongDecision
-	16, // 21: declog.v1.ArchiveMessage.read_request:type_name -> declog.v1.SegmentReadRequest
-	17, // 22: declog.v1.ArchiveMessage.read_response:type_name -> declog.v1.SegmentReadResponse
-	18, // 23: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
-	30, // 24: declog.v1.SegmentReadRequest.fingerprint_ranges:type_name -> declog.v1.IndexRange
-	22, // 25: declog.v1.SegmentReadRequest.index_object:type_name -> declog.v1.IndexObjectRequest
-	11, // 26: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
-	30, // 27: declog.v1.SegmentReadResponse.converted_entries:type_name -> declog.v1.IndexRange
-	30, // 28: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
-	30, // 29: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
-	30, // 30: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
-	30, // 31: declog.v1.ArchiveStatus.lost_entries:type_name -> declog.v1.IndexRange
-	30, // 32: declog.v1.IndexManifest.segments:type_name -> declog.v1.IndexRange
-	30, // 33: declog.v1.IndexManifest.entries:type_name -> declog.v1.IndexRange
-	21, // 34: declog.v1.IndexManifest.tables:type_name -> declog.v1.IndexTable
-	30, // 35: declog.v1.IndexObjectRequest.segments:type_name -> declog.v1.IndexRange
-	31, // 36: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	28, // 8: declog.v1.SegmentHeader.rationale_bundles:type_name -> declog.v1.RationaleBundle
+	4,  // 9: declog.v1.SegmentHeader.rationale_stripes:type_name -> declog.v1.RationaleStripe
+	29, // 10: declog.v1.RationaleStripe.durable_heights:type_name -> declog.v1.IndexRange
+	26, // 11: declog.v1.RationaleStripe.heights:type_name -> declog.v1.RationaleHeights
+	1,  // 12: declog.v1.RationaleStripe.bundles:type_name -> declog.v1.Extent
+	28, // 13: declog.v1.RationaleBundleList.bundles:type_name -> declog.v1.RationaleBundle
+	1,  // 14: declog.v1.EntryStripe.entries:type_name -> declog.v1.Extent
+	2,  // 15: declog.v1.EntryStripe.nodes:type_name -> declog.v1.TreeNode
+	1,  // 16: declog.v1.BlockStripe.blocks:type_name -> declog.v1.Extent
+	30, // 17: declog.v1.BlockList.blocks:type_name -> declog.v1.Block
+	0,  // 18: declog.v1.SegmentTrailer.segment:type_name -> declog.v1.Segment
+	27, // 19: declog.v1.RationaleShard.encoding:type_name -> declog.v1.Encoding
+	31, // 20: declog.v1.RationaleShard.shard:type_name -> declog.v1.Shard
+	12, // 21: declog.v1.RationalePage.shards:type_name -> declog.v1.RationaleShard
+	0,  // 22: declog.v1.ArchiveState.catalog:type_name -> declog.v1.Segment
+	16, // 23: declog.v1.ArchiveState.acknowledgements:type_name -> declog.v1.SegmentAcknowledgement
+	32, // 24: declog.v1.ArchiveState.rationales:type_name -> declog.v1.RationaleState
+	15, // 25: declog.v1.ArchiveState.long_decisions:type_name -> declog.v1.LongDecision
+	18, // 26: declog.v1.ArchiveMessage.read_request:type_name -> declog.v1.SegmentReadRequest
+	19, // 27: declog.v1.ArchiveMessage.read_response:type_name -> declog.v1.SegmentReadResponse
+	20, // 28: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
+	29, // 29: declog.v1.SegmentReadRequest.fingerprint_ranges:type_name -> declog.v1.IndexRange
+	24, // 30: declog.v1.SegmentReadRequest.index_object:type_name -> declog.v1.IndexObjectRequest
+	13, // 31: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
+	29, // 32: declog.v1.SegmentReadResponse.converted_entries:type_name -> declog.v1.IndexRange
+	29, // 33: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
+	29, // 34: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
+	29, // 35: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
+	29, // 36: declog.v1.ArchiveStatus.lost_entries:type_name -> declog.v1.IndexRange
+	29, // 37: declog.v1.IndexManifest.segments:type_name -> declog.v1.IndexRange
+	29, // 38: declog.v1.IndexManifest.entries:type_name -> declog.v1.IndexRange
+	23, // 39: declog.v1.IndexManifest.tables:type_name -> declog.v1.IndexTable
+	29, // 40: declog.v1.IndexObjectRequest.segments:type_name -> declog.v1.IndexRange
+	33, // 41: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_archive_proto_init() }
@@ -2538,21 +2690,21 @@ func file_declog_v1_archive_proto_init() {
 	file_declog_v1_proposal_proto_init()
 	file_declog_v1_rationale_proto_init()
 	file_declog_v1_repair_proto_init()
-	file_declog_v1_archive_proto_msgTypes[15].OneofWrappers = []any{
+	file_declog_v1_archive_proto_msgTypes[17].OneofWrappers = []any{
 		(*ArchiveMessage_ReadRequest)(nil),
 		(*ArchiveMessage_ReadResponse)(nil),
 		(*ArchiveMessage_Holdings)(nil),
 	}
-	file_declog_v1_archive_proto_msgTypes[19].OneofWrappers = []any{}
-	file_declog_v1_archive_proto_msgTypes[22].OneofWrappers = []any{}
-	file_declog_v1_archive_proto_msgTypes[23].OneofWrappers = []any{}
+	file_declog_v1_archive_proto_msgTypes[21].OneofWrappers = []any{}
+	file_declog_v1_archive_proto_msgTypes[24].OneofWrappers = []any{}
+	file_declog_v1_archive_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_archive_proto_rawDesc), len(file_declog_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -519,12 +519,192 @@ func (x *RationaleCandidate) GetCheckedBy() []byte {
 	return nil
 }
 
+// RationaleHandover is sent by a departed validator, which cannot order the texts that remain in its queue.
+type RationaleHandover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Identifies the first texts of the queue. It is empty if none remains.
+	PageDigest []byte `protobuf:"bytes,1,opt,name=page_digest,json=pageDigest,proto3" json:"page_digest,omitempty"`
+	// Those texts. Without them, the message only asks for a reply.
+	Rationales    []*HandedOverRationale `protobuf:"bytes,2,rep,name=rationales,proto3" json:"rationales,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RationaleHandover) Reset() {
+	*x = RationaleHandover{}
+	mi := &file_declog_v1_rationale_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RationaleHandover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RationaleHandover) ProtoMessage() {}
+
+func (x *RationaleHandover) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_rationale_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RationaleHandover.ProtoReflect.Descriptor instead.
+func (*RationaleHandover) Descriptor() ([]byte, []int) {
+	return file_declog_v1_rationale_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RationaleHandover) GetPageDigest() []byte {
+	if x != nil {
+		return x.PageDigest
+	}
+	return nil
+}
+
+func (x *RationaleHandover) GetRationales() []*HandedOverRationale {
+	if x != nil {
+		return x.Rationales
+	}
+	return nil
+}
+
+type HandedOverRationale struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Ciphertext []byte                 `protobuf:"bytes,1,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	// A block at which the proposal was pending.
+	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// A release before protocol version 4 stored the text.
+	IsConverted   bool `protobuf:"varint,3,opt,name=is_converted,json=isConverted,proto3" json:"is_converted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandedOverRationale) Reset() {
+	*x = HandedOverRationale{}
+	mi := &file_declog_v1_rationale_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandedOverRationale) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandedOverRationale) ProtoMessage() {}
+
+func (x *HandedOverRationale) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_rationale_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandedOverRationale.ProtoReflect.Descriptor instead.
+func (*HandedOverRationale) Descriptor() ([]byte, []int) {
+	return file_declog_v1_rationale_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HandedOverRationale) GetCiphertext() []byte {
+	if x != nil {
+		return x.Ciphertext
+	}
+	return nil
+}
+
+func (x *HandedOverRationale) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *HandedOverRationale) GetIsConverted() bool {
+	if x != nil {
+		return x.IsConverted
+	}
+	return false
+}
+
+type RationaleHandoverReply struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	PageDigest []byte                 `protobuf:"bytes,1,opt,name=page_digest,json=pageDigest,proto3" json:"page_digest,omitempty"`
+	// The member has queued the page, and finalized blocks have made it durable.
+	IsQueued      bool `protobuf:"varint,2,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
+	IsDurable     bool `protobuf:"varint,3,opt,name=is_durable,json=isDurable,proto3" json:"is_durable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RationaleHandoverReply) Reset() {
+	*x = RationaleHandoverReply{}
+	mi := &file_declog_v1_rationale_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RationaleHandoverReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RationaleHandoverReply) ProtoMessage() {}
+
+func (x *RationaleHandoverReply) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_rationale_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RationaleHandoverReply.ProtoReflect.Descriptor instead.
+func (*RationaleHandoverReply) Descriptor() ([]byte, []int) {
+	return file_declog_v1_rationale_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RationaleHandoverReply) GetPageDigest() []byte {
+	if x != nil {
+		return x.PageDigest
+	}
+	return nil
+}
+
+func (x *RationaleHandoverReply) GetIsQueued() bool {
+	if x != nil {
+		return x.IsQueued
+	}
+	return false
+}
+
+func (x *RationaleHandoverReply) GetIsDurable() bool {
+	if x != nil {
+		return x.IsDurable
+	}
+	return false
+}
+
 type RationaleMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*RationaleMessage_Offer
 	//	*RationaleMessage_Reply
+	//	*RationaleMessage_Handover
+	//	*RationaleMessage_HandoverReply
 	Body          isRationaleMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -532,7 +712,7 @@ type RationaleMessage struct {
 
 func (x *RationaleMessage) Reset() {
 	*x = RationaleMessage{}
-	mi := &file_declog_v1_rationale_proto_msgTypes[6]
+	mi := &file_declog_v1_rationale_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +724,7 @@ func (x *RationaleMessage) String() string {
 func (*RationaleMessage) ProtoMessage() {}
 
 func (x *RationaleMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_rationale_proto_msgTypes[6]
+	mi := &file_declog_v1_rationale_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +737,7 @@ func (x *RationaleMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RationaleMessage.ProtoReflect.Descriptor instead.
 func (*RationaleMessage) Descriptor() ([]byte, []int) {
-	return file_declog_v1_rationale_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_rationale_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RationaleMessage) GetBody() isRationaleMessage_Body {
@@ -585,6 +765,24 @@ func (x *RationaleMessage) GetReply() *RationaleReply {
 	return nil
 }
 
+func (x *RationaleMessage) GetHandover() *RationaleHandover {
+	if x != nil {
+		if x, ok := x.Body.(*RationaleMessage_Handover); ok {
+			return x.Handover
+		}
+	}
+	return nil
+}
+
+func (x *RationaleMessage) GetHandoverReply() *RationaleHandoverReply {
+	if x != nil {
+		if x, ok := x.Body.(*RationaleMessage_HandoverReply); ok {
+			return x.HandoverReply
+		}
+	}
+	return nil
+}
+
 type isRationaleMessage_Body interface {
 	isRationaleMessage_Body()
 }
@@ -597,9 +795,21 @@ type RationaleMessage_Reply struct {
 	Reply *RationaleReply `protobuf:"bytes,2,opt,name=reply,proto3,oneof"`
 }
 
+type RationaleMessage_Handover struct {
+	Handover *RationaleHandover `protobuf:"bytes,10,opt,name=handover,proto3,oneof"`
+}
+
+type RationaleMessage_HandoverReply struct {
+	HandoverReply *RationaleHandoverReply `protobuf:"bytes,11,opt,name=handover_reply,json=handoverReply,proto3,oneof"`
+}
+
 func (*RationaleMessage_Offer) isRationaleMessage_Body() {}
 
 func (*RationaleMessage_Reply) isRationaleMessage_Body() {}
+
+func (*RationaleMessage_Handover) isRationaleMessage_Body() {}
+
+func (*RationaleMessage_HandoverReply) isRationaleMessage_Body() {}
 
 // RationaleOffer is sent by an author. Without shard and packed it only asks for a reply.
 type RationaleOffer struct {
@@ -615,7 +825,7 @@ type RationaleOffer struct {
 
 func (x *RationaleOffer) Reset() {
 	*x = RationaleOffer{}
-	mi := &file_declog_v1_rationale_proto_msgTypes[7]
+	mi := &file_declog_v1_rationale_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +837,7 @@ func (x *RationaleOffer) String() string {
 func (*RationaleOffer) ProtoMessage() {}
 
 func (x *RationaleOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_rationale_proto_msgTypes[7]
+	mi := &file_declog_v1_rationale_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +850,7 @@ func (x *RationaleOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RationaleOffer.ProtoReflect.Descriptor instead.
 func (*RationaleOffer) Descriptor() ([]byte, []int) {
-	return file_declog_v1_rationale_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_rationale_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RationaleOffer) GetBundle() *RationaleBundle {
@@ -674,7 +884,7 @@ type RationaleReply struct {
 
 func (x *RationaleReply) Reset() {
 	*x = RationaleReply{}
-	mi := &file_declog_v1_rationale_proto_msgTypes[8]
+	mi := &file_declog_v1_rationale_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +896,7 @@ func (x *RationaleReply) String() string {
 func (*RationaleReply) ProtoMessage() {}
 
 func (x *RationaleReply) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_rationale_proto_msgTypes[8]
+	mi := &file_declog_v1_rationale_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +909,7 @@ func (x *RationaleReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RationaleReply.ProtoReflect.Descriptor instead.
 func (*RationaleReply) Descriptor() ([]byte, []int) {
-	return file_declog_v1_rationale_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_rationale_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RationaleReply) GetShardRoot() []byte {
@@ -756,10 +966,31 @@ const file_declog_v1_rationale_proto_rawDesc = "" +
 	"\x06bundle\x18\x01 \x01(\v2\x1a.declog.v1.RationaleBundleR\x06bundle\x12\x1b\n" +
 	"\tstored_by\x18\x02 \x01(\fR\bstoredBy\x12\x1d\n" +
 	"\n" +
-	"checked_by\x18\x03 \x01(\fR\tcheckedBy\"\x80\x01\n" +
+	"checked_by\x18\x03 \x01(\fR\tcheckedBy\"t\n" +
+	"\x11RationaleHandover\x12\x1f\n" +
+	"\vpage_digest\x18\x01 \x01(\fR\n" +
+	"pageDigest\x12>\n" +
+	"\n" +
+	"rationales\x18\x02 \x03(\v2\x1e.declog.v1.HandedOverRationaleR\n" +
+	"rationales\"p\n" +
+	"\x13HandedOverRationale\x12\x1e\n" +
+	"\n" +
+	"ciphertext\x18\x01 \x01(\fR\n" +
+	"ciphertext\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12!\n" +
+	"\fis_converted\x18\x03 \x01(\bR\visConverted\"u\n" +
+	"\x16RationaleHandoverReply\x12\x1f\n" +
+	"\vpage_digest\x18\x01 \x01(\fR\n" +
+	"pageDigest\x12\x1b\n" +
+	"\tis_queued\x18\x02 \x01(\bR\bisQueued\x12\x1d\n" +
+	"\n" +
+	"is_durable\x18\x03 \x01(\bR\tisDurable\"\x88\x02\n" +
 	"\x10RationaleMessage\x121\n" +
 	"\x05offer\x18\x01 \x01(\v2\x19.declog.v1.RationaleOfferH\x00R\x05offer\x121\n" +
-	"\x05reply\x18\x02 \x01(\v2\x19.declog.v1.RationaleReplyH\x00R\x05replyB\x06\n" +
+	"\x05reply\x18\x02 \x01(\v2\x19.declog.v1.RationaleReplyH\x00R\x05reply\x12:\n" +
+	"\bhandover\x18\n" +
+	" \x01(\v2\x1c.declog.v1.RationaleHandoverH\x00R\bhandover\x12J\n" +
+	"\x0ehandover_reply\x18\v \x01(\v2!.declog.v1.RationaleHandoverReplyH\x00R\rhandoverReplyB\x06\n" +
 	"\x04body\"\x84\x01\n" +
 	"\x0eRationaleOffer\x122\n" +
 	"\x06bundle\x18\x01 \x01(\v2\x1a.declog.v1.RationaleBundleR\x06bundle\x12&\n" +
@@ -792,7 +1023,7 @@ func file_declog_v1_rationale_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_rationale_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_rationale_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_declog_v1_rationale_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_declog_v1_rationale_proto_goTypes = []any{
 	(RationaleProgress)(0),            // 0: declog.v1.RationaleProgress
 	(*RationaleBundle)(nil),           // 1: declog.v1.RationaleBundle
@@ -801,34 +1032,40 @@ var file_declog_v1_rationale_proto_goTypes = []any{
 	(*RationaleState)(nil),            // 4: declog.v1.RationaleState
 	(*RationaleAuthor)(nil),           // 5: declog.v1.RationaleAuthor
 	(*RationaleCandidate)(nil),        // 6: declog.v1.RationaleCandidate
-	(*RationaleMessage)(nil),          // 7: declog.v1.RationaleMessage
-	(*RationaleOffer)(nil),            // 8: declog.v1.RationaleOffer
-	(*RationaleReply)(nil),            // 9: declog.v1.RationaleReply
-	(*Encoding)(nil),                  // 10: declog.v1.Encoding
-	(*IndexRange)(nil),                // 11: declog.v1.IndexRange
-	(*Shard)(nil),                     // 12: declog.v1.Shard
+	(*RationaleHandover)(nil),         // 7: declog.v1.RationaleHandover
+	(*HandedOverRationale)(nil),       // 8: declog.v1.HandedOverRationale
+	(*RationaleHandoverReply)(nil),    // 9: declog.v1.RationaleHandoverReply
+	(*RationaleMessage)(nil),          // 10: declog.v1.RationaleMessage
+	(*RationaleOffer)(nil),            // 11: declog.v1.RationaleOffer
+	(*RationaleReply)(nil),            // 12: declog.v1.RationaleReply
+	(*Encoding)(nil),                  // 13: declog.v1.Encoding
+	(*IndexRange)(nil),                // 14: declog.v1.IndexRange
+	(*Shard)(nil),                     // 15: declog.v1.Shard
 }
 var file_declog_v1_rationale_proto_depIdxs = []int32{
-	10, // 0: declog.v1.RationaleBundle.encoding:type_name -> declog.v1.Encoding
+	13, // 0: declog.v1.RationaleBundle.encoding:type_name -> declog.v1.Encoding
 	2,  // 1: declog.v1.RationaleBundle.heights:type_name -> declog.v1.RationaleHeights
-	11, // 2: declog.v1.RationaleHeights.signed:type_name -> declog.v1.IndexRange
-	11, // 3: declog.v1.RationaleHeights.converted:type_name -> declog.v1.IndexRange
+	14, // 2: declog.v1.RationaleHeights.signed:type_name -> declog.v1.IndexRange
+	14, // 3: declog.v1.RationaleHeights.converted:type_name -> declog.v1.IndexRange
 	1,  // 4: declog.v1.RationaleAcknowledgements.checked:type_name -> declog.v1.RationaleBundle
 	5,  // 5: declog.v1.RationaleState.authors:type_name -> declog.v1.RationaleAuthor
 	1,  // 6: declog.v1.RationaleState.unsealed:type_name -> declog.v1.RationaleBundle
 	1,  // 7: declog.v1.RationaleAuthor.last_durable:type_name -> declog.v1.RationaleBundle
 	6,  // 8: declog.v1.RationaleAuthor.candidates:type_name -> declog.v1.RationaleCandidate
 	1,  // 9: declog.v1.RationaleCandidate.bundle:type_name -> declog.v1.RationaleBundle
-	8,  // 10: declog.v1.RationaleMessage.offer:type_name -> declog.v1.RationaleOffer
-	9,  // 11: declog.v1.RationaleMessage.reply:type_name -> declog.v1.RationaleReply
-	1,  // 12: declog.v1.RationaleOffer.bundle:type_name -> declog.v1.RationaleBundle
-	12, // 13: declog.v1.RationaleOffer.shard:type_name -> declog.v1.Shard
-	0,  // 14: declog.v1.RationaleReply.progress:type_name -> declog.v1.RationaleProgress
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	8,  // 10: declog.v1.RationaleHandover.rationales:type_name -> declog.v1.HandedOverRationale
+	11, // 11: declog.v1.RationaleMessage.offer:type_name -> declog.v1.RationaleOffer
+	12, // 12: declog.v1.RationaleMessage.reply:type_name -> declog.v1.RationaleReply
+	7,  // 13: declog.v1.RationaleMessage.handover:type_name -> declog.v1.RationaleHandover
+	9,  // 14: declog.v1.RationaleMessage.handover_reply:type_name -> declog.v1.RationaleHandoverReply
+	1,  // 15: declog.v1.RationaleOffer.bundle:type_name -> declog.v1.RationaleBundle
+	15, // 16: declog.v1.RationaleOffer.shard:type_name -> declog.v1.Shard
+	0,  // 17: declog.v1.RationaleReply.progress:type_name -> declog.v1.RationaleProgress
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_rationale_proto_init() }
@@ -840,9 +1077,11 @@ func file_declog_v1_rationale_proto_init() {
 	file_declog_v1_proposal_proto_init()
 	file_declog_v1_repair_proto_init()
 	file_declog_v1_rationale_proto_msgTypes[2].OneofWrappers = []any{}
-	file_declog_v1_rationale_proto_msgTypes[6].OneofWrappers = []any{
+	file_declog_v1_rationale_proto_msgTypes[9].OneofWrappers = []any{
 		(*RationaleMessage_Offer)(nil),
 		(*RationaleMessage_Reply)(nil),
+		(*RationaleMessage_Handover)(nil),
+		(*RationaleMessage_HandoverReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -850,7 +1089,7 @@ func file_declog_v1_rationale_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_rationale_proto_rawDesc), len(file_declog_v1_rationale_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -104,6 +104,9 @@ func ListUnits(segment *pb.Segment, header *pb.SegmentHeader) []*pb.Extent {
 	for _, stripe := range header.GetEntryStripes() {
 		units = append(units, stripe.GetEntries())
 	}
+	for _, stripe := range header.GetRationaleStripes() {
+		units = append(units, stripe.GetBundles())
+	}
 	return units
 }
 
@@ -240,6 +243,12 @@ const (
 	MinBlockLimitVersion = 3
 	// MinWeightLimit is the least weight that ends a segment, from the same version on and for the same reason.
 	MinWeightLimit = 8 << 10
+	// From blocks of RationaleStripeVersion on, rationale bundles are listed in stripes, and only their bytes end a
+	// segment. A stripe ends with MaxRationaleStripeBundles bundles, or with MaxEvidenceRunBytes of shards.
+	RationaleStripeVersion    = 6
+	MaxRationaleStripeBundles = 512
+	// RationaleBundleWeight is the size that a bundle's element of a stripe counts as, before the erasure code.
+	RationaleBundleWeight = 80
 )
 
 // FilterPolicy is RocksDB's filter format with 16 bits per key.

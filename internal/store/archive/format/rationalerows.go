@@ -1,8 +1,10 @@
 package format
 
 import (
+	"bytes"
 	"cmp"
 	"math"
+	"slices"
 	"sort"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -43,12 +45,29 @@ func GetVoteHeights(entry *pb.Entry) NumberRange {
 	return NumberRange{entry.GetDecision().GetFirstHeight(), entry.GetHeight() + 1}
 }
 
-// ListRationaleRuns returns one run for each bundle of header.
-func (l Layout) ListRationaleRuns(segment *pb.Segment, header *pb.SegmentHeader) (runs []Run) {
-	offset := header.GetRationaleOffset()
-	for _, durable := range header.GetRationaleBundles() {
-		row := Run{Segment: segment, Offset: offset, Encodings: []*pb.Encoding{durable.GetEncoding()}, Bundles: []ArchivedBundle{{Rationales: durable}}}
+// ListRationaleRuns returns one run for each of bundles, whose rows follow each other from offset.
+func (l Layout) ListRationaleRuns(segment *pb.Segment, offset uint64, bundles []*pb.RationaleBundle) (runs []Run) {
+	for _, durable := range bundles {
+		row := MakeRationaleRun(segment, offset, durable)
 		runs, offset = append(runs, row), offset+l.GetRunSize(row)
 	}
 	return runs
+}
+
+// MakeRationaleRun returns the run of the bundle whose row is at offset.
+func MakeRationaleRun(segment *pb.Segment, offset uint64, durable *pb.RationaleBundle) Run {
+	return Run{
+		Segment: segment, Offset: offset,
+		Encodings: []*pb.Encoding{durable.GetEncoding()}, Bundles: []ArchivedBundle{{Rationales: durable}},
+	}
+}
+
+// FindRationaleBundle returns the position of the last bundle with root, or -1.
+func FindRationaleBundle(bundles []*pb.RationaleBundle, root []byte) int {
+	for position, durable := range slices.Backward(bundles) {
+		if bytes.Equal(durable.GetEncoding().GetShardRoot(), root) {
+			return position
+		}
+	}
+	return -1
 }

@@ -66,7 +66,7 @@ type ArchivedBundle struct {
 
 func (b ArchivedBundle) String() string {
 	if b.Rationales != nil {
-		return fmt.Sprintf("rationale bundle %d of %s", b.Rationales.GetNumber(), b.Rationales.GetAuthor())
+		return fmt.Sprintf("the rationale bundle of %s at height %d", b.Rationales.GetAuthor(), b.Rationales.GetHeight())
 	}
 	return fmt.Sprintf("entry %d", FindEntryIndex(b.Entry))
 }

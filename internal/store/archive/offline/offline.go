@@ -170,9 +170,13 @@ func (s anchorStore) GetNodes(ids []compact.NodeID) (hashes [][]byte, err error)
 	return hashes, nil
 }
 
-// ListRationaleCandidates is that of Service for the sealed bundles. It blocks.
-func (o *Archive) ListRationaleCandidates(entry *pb.Entry, firstHeight uint64, done func(read.RationaleCandidates, error)) {
-	done(Read(o, func(r *read.Reader) (read.RationaleCandidates, error) {
-		return r.FindRationaleCandidates(r.Catalog, entry, firstHeight)
-	}))
+// GetRationaleIndex returns the index of the sealed rationales. Its methods block.
+func (o *Archive) GetRationaleIndex() read.RationaleIndex {
+	return read.RationaleIndex{
+		GetUnsealed: func() format.RationaleList { return format.RationaleList{} },
+		RunRead: func(operation func(*read.Reader) error, done func(error)) {
+			_, err := Read(o, func(r *read.Reader) (struct{}, error) { return struct{}{}, operation(r) })
+			done(err)
+		},
+	}
 }

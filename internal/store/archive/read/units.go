@@ -27,6 +27,8 @@ type unitCaches struct {
 	Entries *lru.Cache[format.RunKey, *format.EntryStripe]
 	blocks  *lru.Cache[format.RunKey, *pb.BlockList]
 	filters *lru.Cache[format.RunKey, *pb.StripeFilters]
+	// rationales covers the stripes of about 10 s at peak load, which the votes of slow judges span.
+	rationales *lru.Cache[format.RunKey, *pb.RationaleBundleList]
 	// identities holds the results of IdentifyBundle by entry index.
 	identities *lru.Cache[uint64, *pb.RedactedBundle]
 }
@@ -39,8 +41,8 @@ func NewCache[T any](size int) *lru.Cache[format.RunKey, T] {
 func newUnitCaches() unitCaches {
 	identities, _ := lru.New[uint64, *pb.RedactedBundle](cachedIdentityCount) // It fails only if the size is not positive.
 	return unitCaches{
-		identities: identities,
-		Headers:    NewCache[*pb.SegmentHeader](cachedHeaderCount), Entries: NewCache[*format.EntryStripe](CachedStripeCount),
+		identities: identities, rationales: NewCache[*pb.RationaleBundleList](4 * CachedStripeCount),
+		Headers: NewCache[*pb.SegmentHeader](cachedHeaderCount), Entries: NewCache[*format.EntryStripe](CachedStripeCount),
 		blocks: NewCache[*pb.BlockList](CachedStripeCount), filters: NewCache[*pb.StripeFilters](CachedStripeCount),
 	}
 }

@@ -261,15 +261,43 @@ func (r *restoration) uploadObject() {
 	})
 }
 
-// makeRationaleSteps joins the rows of consecutive bundles into runs of about MaxEvidenceRunBytes.
+// makeRationaleSteps returns a step for each stripe, and for about MaxEvidenceRunBytes of the header's own bundles.
 func (r *restoration) makeRationaleSteps(header *pb.SegmentHeader) (steps []restoreStep) {
-	for rows := r.layout.ListRationaleRuns(r.segment, header); len(rows) > 0; {
-		joined := format.Run{Segment: r.segment, Offset: rows[0].Offset}
-		for ; len(rows) > 0 && rows[0].Offset-joined.Offset < format.MaxEvidenceRunBytes; rows = rows[1:] {
-			joined.Encodings, joined.Bundles = append(joined.Encodings, rows[0].Encodings...), append(joined.Bundles, rows[0].Bundles...)
-			r.evidenceRows[rows[0].Offset] = format.EvidenceRow{ShardRoot: string(rows[0].Encodings[0].GetShardRoot()), Size: r.layout.GetRunSize(rows[0])}
+	for rows := r.layout.ListRationaleRuns(r.segment, header.GetRationaleOffset(), header.GetRationaleBundles()); len(rows) > 0; {
+		count := 1
+		for count < len(rows) && rows[count].Offset-rows[0].Offset < format.MaxEvidenceRunBytes {
+			count++
 		}
-		steps = append(steps, r.makeRunStep(joined))
+		steps, rows = append(steps, r.makeRunStep(r.joinRationaleRows(rows[:count]))), rows[count:]
+	}
+	for _, stripe := range header.GetRationaleStripes() {
+		steps = append(steps, r.makeRationaleStripeStep(stripe))
 	}
 	return steps
+}
+
+func (r *restoration) makeRationaleStripeStep(stripe *pb.RationaleStripe) restoreStep {
+	byteRange := format.NumberRange{First: stripe.GetShardsOffset(), End: r.layout.LocateUnitRow(stripe.GetBundles()).End}
+	return restoreStep{byteRange, func(loader runLoader) error {
+		decoded, err := r.copyRun(loader, format.MakeUnitRun(r.segment, stripe.GetBundles()))
+		if err != nil {
+			return err
+		}
+		var list pb.RationaleBundleList
+		if err := format.UnpackMessage(decoded.Contents[0], &list); err != nil {
+			return err
+		}
+		_, err = r.copyRun(loader, r.joinRationaleRows(r.layout.ListRationaleRuns(r.segment, byteRange.First, list.GetBundles())))
+		return err
+	}}
+}
+
+// joinRationaleRows returns one run for consecutive rows, and adds them to evidenceRows.
+func (r *restoration) joinRationaleRows(rows []format.Run) format.Run {
+	joined := format.Run{Segment: r.segment, Offset: rows[0].Offset}
+	for _, row := range rows {
+		joined.Encodings, joined.Bundles = append(joined.Encodings, row.Encodings...), append(joined.Bundles, row.Bundles...)
+		r.evidenceRows[row.Offset] = format.EvidenceRow{ShardRoot: string(row.Encodings[0].GetShardRoot()), Size: r.layout.GetRunSize(row)}
+	}
+	return joined
 }

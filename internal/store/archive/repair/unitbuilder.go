@@ -61,8 +61,10 @@ func (u *unitBuilder) backfillChildren() {
 			children := seal.LoadHeaderInputs(u.env, segment).GetChildren()
 			if len(children) == 0 {
 				header, err := r.LoadHeader(segment)
-				children, firstErr = header.GetChildren(), cmp.Or(firstErr, err)
-				seal.StoreHeaderInputs(u.env, segment, children, header.GetRationaleBundles())
+				bundles, listErr := r.ListRationaleBundles(segment)
+				if children, firstErr = header.GetChildren(), cmp.Or(firstErr, err, listErr); listErr == nil {
+					seal.StoreHeaderInputs(u.env, segment, children, bundles)
+				}
 			}
 			pending = append(pending, children...)
 		}
@@ -129,6 +131,16 @@ func (u *unitBuilder) readStripe(segment *pb.Segment, header *pb.SegmentHeader, 
 			return u.readBlocks(firstHeight, stripe.GetEndHeight())
 		}
 		firstHeight = stripe.GetEndHeight()
+	}
+	firstPosition := len(header.GetRationaleBundles())
+	for _, stripe := range header.GetRationaleStripes() {
+		endPosition := int(stripe.GetEndPosition())
+		if stripe.GetBundles().GetOffset() == offset {
+			if bundles := seal.LoadRationaleBundles(u.env, segment); len(bundles) >= endPosition {
+				return &pb.RationaleBundleList{Bundles: bundles[firstPosition:endPosition]}, nil
+			}
+		}
+		firstPosition = endPosition
 	}
 	return nil, storage.ErrNotFound
 }
@@ -212,7 +224,7 @@ func (u *unitBuilder) recoverHeader(b *seal.Builder) {
 			u.env.Logger.Warn("the children of a segment are not recovered yet", "segment", number, "error", err)
 			u.recoverAt[number] = u.env.Scheduler.GetElapsed() + environment.MaxProbeInterval
 		} else {
-			seal.StoreHeaderInputs(u.env, b.Sealed, children, b.Header.GetRationaleBundles())
+			seal.StoreHeaderInputs(u.env, b.Sealed, children, b.ListRationaleBundles())
 			u.cacheUnit(b.Sealed, b.Sealed.GetHeader(), &b.Header)
 		}
 		u.finishBuild(b)

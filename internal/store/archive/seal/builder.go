@@ -45,9 +45,12 @@ type Builder struct {
 	OmitsRows bool
 	// lostRoots are the shard roots of the bundles that are confirmed lost. Their rows hold zeros.
 	lostRoots map[string]bool
-	// Rationales contains the bundles that the added blocks made durable, and rationaleCounts counts those by author.
-	Rationales      format.RationaleList
-	rationaleCounts map[string]int
+	// Rationales contains the bundles that the added blocks made durable. The first rationaleRowCount have their rows.
+	Rationales        format.RationaleList
+	rationaleRowCount int
+	// unstripedCount of them are from blocks before format.RationaleStripeVersion. unstripedCounts has those by author.
+	unstripedCount  int
+	unstripedCounts map[string]int
 	// Segment describes the history added so far.
 	Segment *pb.Segment
 	// Layout has no Coder until the first item has determined the epoch.
@@ -81,7 +84,7 @@ type Builder struct {
 
 // NewBuilder starts the segment with the given number at start. endTimeMs is the time of the entry before start.
 func NewBuilder(env *environment.Environment, number uint64, start storage.Position, endTimeMs int64) *Builder {
-	return &Builder{env: env, lostRoots: map[string]bool{}, Rationales: format.RationaleList{EndHeight: format.AllHeights}, rationaleCounts: map[string]int{}, evidenceRows: format.EvidenceRows{}, keys: map[string]bool{}, filter: format.FilterPolicy.NewWriter(pebble.TableFilter), Segment: &pb.Segment{
+	return &Builder{env: env, lostRoots: map[string]bool{}, Rationales: format.RationaleList{EndHeight: format.AllHeights}, unstripedCounts: map[string]int{}, evidenceRows: format.EvidenceRows{}, keys: map[string]bool{}, filter: format.FilterPolicy.NewWriter(pebble.TableFilter), Segment: &pb.Segment{
 		Version: signing.FormatVersion, Number: number, EndTimeMs: endTimeMs,
 		FirstIndex: start.Index, EndIndex: start.Index, FirstHeight: start.Height, EndHeight: start.Height,
 	}}
@@ -108,8 +111,9 @@ func (b *Builder) AddItems(limit storage.Position) (hasMore bool, err error) {
 		case b.IsFull:
 			if err = b.closeEntryStripe(); err == nil {
 				b.closeBlockStripe()
-				b.IsComplete, err = b.appendRationaleRow()
+				b.IsComplete, err = b.appendRationaleRows()
 			}
+			return err == nil, err // The rows of a stripe take as long as MaxStepItems entries.
 		case b.exceedsStripe(b.entryBytes, format.MaxEntryStripeBytes) || b.evidenceBytes >= format.MaxEvidenceRunBytes:
 			err = b.closeEntryStripe()
 		case len(b.readAhead) > 0 && b.readAhead[0].Height < b.Segment.EndHeight:
@@ -241,7 +245,7 @@ func (b *Builder) addBlock() error {
 	if stored.GetHeader().GetVersion() >= format.MinBlockLimitVersion {
 		b.minBlockLimit, b.minWeightLimit = format.MinBlockLimit, format.MinWeightLimit
 	}
-	b.addRationales(b.Segment.EndHeight)
+	b.addRationales(stored.GetHeader())
 	b.Segment.EndHeight++
 	b.weight += b.Layout.GetShardSize(size)
 	if b.exceedsStripe(b.blockBytes, format.MaxBlockStripeBytes) {

@@ -54,7 +54,11 @@ func StoreDurableBundles(e *environment.Environment, unsealed format.RationaleLi
 // LoadRationaleBundles returns what the store has of the bundles of a sealed segment. The header root shows whether that is complete. It blocks.
 func LoadRationaleBundles(e *environment.Environment, segment *pb.Segment) []*pb.RationaleBundle {
 	bundles := LoadHeaderInputs(e, segment).GetRationaleBundles()
-	for height := segment.GetFirstHeight(); height < segment.GetEndHeight() && len(bundles) < int(segment.GetRationaleBundleCount()); height++ {
+	height := segment.GetFirstHeight()
+	if len(bundles) > 0 {
+		height = bundles[len(bundles)-1].GetHeight() + 1
+	}
+	for ; height < segment.GetEndHeight() && len(bundles) < int(segment.GetRationaleBundleCount()); height++ {
 		bundles = append(bundles, loadPartialHeader(e, hashDurableBundles(height)).GetRationaleBundles()...)
 	}
 	return bundles

@@ -206,8 +206,7 @@ func (s *Sealer) loadSealedRationales() {
 		if err != nil || len(known.SelectHeights(sealed.GetFirstHeight(), sealed.GetEndHeight())) == int(sealed.GetRationaleBundleCount()) {
 			return known.Bundles, err
 		}
-		header, err := r.LoadHeader(sealed)
-		return header.GetRationaleBundles(), err
+		return r.ListRationaleBundles(sealed)
 	}, func(bundles []*pb.RationaleBundle) {
 		s.builder.Rationales = format.RationaleList{Bundles: bundles, EndHeight: format.AllHeights}
 		s.resumeAfter(0)
@@ -319,7 +318,7 @@ func (s *Sealer) finishSegment() {
 		s.env.Scheduler.RunAfter(s.getUploadDelay(), func() {
 			s.env.Scheduler.RunJob(runloop.PoolDisk, func() {
 				object = builder.Finish(children)
-				StoreHeaderInputs(s.env, builder.Segment, children, builder.Header.GetRationaleBundles())
+				StoreHeaderInputs(s.env, builder.Segment, children, builder.ListRationaleBundles())
 			}, func() {
 				s.object = object
 				s.resumeAfter(0)
