@@ -31,5 +31,10 @@ func init() {
 				"r.executor.SetLedger(rebuilt)\nr.ingress.FailAll(ingress.ErrCatchingUp)"}},
 			simPackage, "TestRollbackKeepsThePendingRequests", "expected a commit after 1",
 		},
+		{
+			"the preverifier records only valid certificates",
+			[]patch{{"internal/protocol/consensus/preverifier.go", "if err == nil {", "if err == nil || true {"}},
+			consensusPackage, "TestPreverifierVouchesForNoForgedCertificate", "is true, expected false",
+		},
 	}...)
 }

@@ -4,6 +4,7 @@ package blockstream
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
@@ -77,4 +78,14 @@ func (s *Stream) DecodeMessage(message *pb.PeerMessage) *pb.PeerMessage {
 
 func replaceBlock(proposal *pb.BlockProposal, block *pb.Block) *pb.BlockProposal {
 	return &pb.BlockProposal{Block: block, TimeoutCertificate: proposal.GetTimeoutCertificate()}
+}
+
+// FindCertificate returns the certificate that a leader sends with or ahead of its proposal, or nil.
+// DecodeMessage keeps its address.
+func FindCertificate(message *pb.PeerMessage) *pb.QuorumCertificate {
+	return cmp.Or(
+		message.GetConsensus().GetUpdate().GetCertificates().GetHighestCertificate(),
+		message.GetConsensus().GetProposal().GetBlock().GetParentCertificate(),
+		message.GetAbbreviatedProposal().GetProposal().GetBlock().GetParentCertificate(),
+	)
 }

@@ -75,3 +75,22 @@ func TestPartsBeyondThePayloadLimitAreDropped(t *testing.T) {
 		}
 	}
 }
+
+func TestFoundCertificateIsThatOfTheDecodedProposal(t *testing.T) {
+	for _, sentIndexes := range [][]int{{3}, {0, 3}, {2, 3}, {0, 1, 2, 3}} {
+		var sender, receiver Stream
+		var found []*pb.QuorumCertificate
+		var decoded *pb.PeerMessage
+		messages := listRoundMessages(1)
+		for _, index := range sentIndexes {
+			received := proto.CloneOf(sender.EncodeMessage(messages[index]))
+			if certificate := FindCertificate(received); certificate != nil {
+				found = append(found, certificate)
+			}
+			decoded = receiver.DecodeMessage(received)
+		}
+		if len(found) != 1 || found[0] != decoded.GetConsensus().GetProposal().GetBlock().GetParentCertificate() {
+			t.Errorf("messages %v have %d certificates, expected one with the address of the proposal's", sentIndexes, len(found))
+		}
+	}
+}

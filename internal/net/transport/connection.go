@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const (
@@ -104,7 +105,7 @@ func (c *connection) checkSilence() {
 	}
 }
 
-func (c *connection) readFrames(handler Handler, maxFrameBytes int) error {
+func (c *connection) readFrames(handler Handler, inspectMessage func(int, *pb.PeerMessage), maxFrameBytes int) error {
 	c.reader.source, c.reader.maxFrameBytes = c.tlsConn, maxFrameBytes
 	for {
 		message, size, err := c.reader.readMessage()
@@ -113,6 +114,9 @@ func (c *connection) readFrames(handler Handler, maxFrameBytes int) error {
 		}
 		if c.owesAnswer.Store(true); size > bufferBytes {
 			c.busyUntil.Store(int64(c.loop.GetElapsed() + bulkIdleTimeout))
+		}
+		if inspectMessage != nil {
+			inspectMessage(c.peer, message)
 		}
 		cost := int64(size + frameOverheadBytes)
 		c.unhandledBytes.Add(cost)

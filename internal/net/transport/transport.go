@@ -84,6 +84,8 @@ type Config struct {
 	MaxUnfinishedBytes int64
 	SpoolDirectory     string
 	Loop               *runloop.Loop
+	// InspectMessage, if not nil, runs on a connection's goroutine before each message is posted to Loop.
+	InspectMessage func(peer int, message *pb.PeerMessage)
 	// SentBytes is incremented by the bytes written, including TLS overhead.
 	SentBytes *atomic.Uint64
 	Logger    *slog.Logger
@@ -212,7 +214,7 @@ func (t *Transport) serveConnection(ctx context.Context, c *connection) {
 		previous.close(errReplaced)
 	}
 	var goroutines sync.WaitGroup
-	goroutines.Go(func() { c.close(c.readFrames(t.handler, t.maxFrameBytes[c.lane])) })
+	goroutines.Go(func() { c.close(c.readFrames(t.handler, t.config.InspectMessage, t.maxFrameBytes[c.lane])) })
 	goroutines.Go(func() { c.close(c.writeFrames()) })
 
 	<-c.ctx.Done()

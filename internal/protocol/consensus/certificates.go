@@ -122,5 +122,6 @@ func (c *Core) startTerm() {
 	c.startTermTimer()
 	leader := c.getLeader(c.term)
 	c.config.Logger.Info("entered term", "term", c.term, "leader", leader, "certified_height", c.highest.getHeight())
+	c.config.Preverifier.setLeader(leader)
 	c.emitEffect(EnterTerm{c.term, leader})
 }

@@ -12,7 +12,8 @@ import (
 // MaxPayloadBytes bounds the payload of a block.
 const MaxPayloadBytes = 4 << 20
 
-// Config holds the parameters of a Core. All but Self, Signer, HasSingleCore, IsReadOnly, Nonce and Logger are equal on all replicas.
+// Config holds the parameters of a Core. All but Self, Signer, HasSingleCore, IsReadOnly, Preverifier, Nonce and
+// Logger are equal on all replicas.
 type Config struct {
 	Self      int
 	Committee *signing.Committee
@@ -32,6 +33,8 @@ type Config struct {
 	HasSingleCore bool
 	// IsReadOnly keeps start-up recovery from completing, so the replica signs nothing.
 	IsReadOnly bool
+	// Preverifier may be nil.
+	Preverifier *Preverifier
 	// Nonce must be unpredictable and fresh at each start. It proves that recovery replies are not replayed.
 	Nonce  [32]byte
 	Logger *slog.Logger

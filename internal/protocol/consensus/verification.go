@@ -42,6 +42,9 @@ func (c *Core) verifyCertificate(certificate *pb.QuorumCertificate) (certifiedBl
 	if node := c.tree.find(claimed.id); node != nil && node.certificate != nil {
 		return certifiedBlock{id: node.id, certificate: node.certificate}, nil
 	}
+	if c.config.Preverifier.hasVerified(certificate) {
+		return claimed, nil
+	}
 	return claimed, c.committee.VerifyCertificate(certificate)
 }
 

@@ -87,7 +87,7 @@ func (n *node) handleEpochFork(cause error, certificate *pb.QuorumCertificate) {
 
 // receiveEpochs serves the peer port of a node outside the committee, until ctx ends.
 func (n *node) receiveEpochs(ctx context.Context) error {
-	peerTransport, err := n.createTransport(nil)
+	peerTransport, err := n.createTransport(nil, nil)
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/voting"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const reopenInterval = time.Second
@@ -97,7 +98,10 @@ func (n *node) runSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	peerTransport, err := n.createTransport(loop)
+	preverifier := consensus.NewPreverifier(n.log.Committee)
+	peerTransport, err := n.createTransport(loop, func(peer int, message *pb.PeerMessage) {
+		preverifier.VerifyCertificate(peer, blockstream.FindCertificate(message))
+	})
 	if err != nil {
 		return err
 	}
@@ -107,7 +111,7 @@ func (n *node) runSession(ctx context.Context) error {
 		Bucket: bucket, ArchiveOptions: n.config.Archive.getOptions(),
 		SafetyFile: safetyFile, WatermarkMemory: n.watermarkMemory, IsReadOnly: n.config.IsReadOnly,
 		Scheduler: loop, Network: blockstream.WrapNetwork(peerTransport), CoreCount: runtime.GOMAXPROCS(0), HasSingleCore: runtime.GOMAXPROCS(0) == 1,
-		GetRoundTrip: peerTransport.GetRoundTrip, IsReceivingBulk: peerTransport.IsReceivingBulk,
+		Preverifier: preverifier, GetRoundTrip: peerTransport.GetRoundTrip, IsReceivingBulk: peerTransport.IsReceivingBulk,
 		Fail: func(err error) {
 			loop.Stop()
 			endSession(err)
@@ -155,7 +159,7 @@ func (n *node) openStore() (*storage.Store, *storage.Recovered, error) {
 }
 
 // createTransport takes a nil loop for a node outside the committee.
-func (n *node) createTransport(loop *runloop.Loop) (*transport.Transport, error) {
+func (n *node) createTransport(loop *runloop.Loop, inspectMessage func(int, *pb.PeerMessage)) (*transport.Transport, error) {
 	receiver, err := discovery.NewReceiver(n.key, n.log, n.handleEpochDelivery, n.handleEpochFork)
 	if err != nil {
 		return nil, err
@@ -164,6 +168,7 @@ func (n *node) createTransport(loop *runloop.Loop) (*transport.Transport, error)
 		Scope: n.log.Committee.Scope, Peers: n.peers, Self: n.self, Key: n.key, EpochServer: receiver,
 		MaxBundleBytes: int(n.log.Parameters.GetMaxBundleBytes()), Loop: loop, SentBytes: &n.peerSentBytes, Logger: n.logger,
 		MaxUnfinishedBytes: n.memoryBudgetBytes / 8, SpoolDirectory: n.config.DataDirectory,
+		InspectMessage: inspectMessage,
 	})
 }
 

@@ -72,6 +72,8 @@ type Config struct {
 	DroppedRequests *ingress.DroppedRequests
 	// HasSingleCore reports that jobs and sends cannot run in parallel with the loop.
 	HasSingleCore bool
+	// Preverifier, if not nil, must be new and have the committee of Log.
+	Preverifier *consensus.Preverifier
 	// CoreCount is GOMAXPROCS, or 0 in the simulator.
 	CoreCount int
 	// Nonce must differ on every start. It makes the replies to recovery queries fresh.
@@ -189,7 +191,7 @@ func Start(config Config) (*Replica, error) {
 		Self: config.Self, Committee: config.Log.Committee, Signer: config.Signer, Leaders: config.Log.Leaders, ByzantineCount: config.Log.ByzantineCount,
 		BlockInterval: r.environment.GetBlockInterval(), LeaderTimeout: r.environment.GetLeaderTimeout(), HasSingleCore: config.HasSingleCore,
 		SnapshotInterval: config.Log.Parameters.GetSnapshotIntervalBlocks(), IsReadOnly: config.IsReadOnly,
-		Nonce: config.Nonce, Logger: config.Logger,
+		Preverifier: config.Preverifier, Nonce: config.Nonce, Logger: config.Logger,
 	}, r.finalized.GetBase())
 	r.restoreSafetyFile()
 	r.replayBlocks(config.Recovered)
