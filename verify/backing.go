@@ -26,6 +26,10 @@ type assertion struct {
 const (
 	storedText  = "storage acknowledgement"
 	checkedText = "evidence check"
+	// repeatedText is made by each ballot with the verdict of a validator in repeated_by. The entry does not say which of them
+	// has the durable rationale, so a certificate keeps up to maxRepeatedBallots. It needs none beside the vote's own.
+	repeatedText       = "repeated vote"
+	maxRepeatedBallots = 16
 )
 
 func formatCitation(citation *pb.Citation) string {
@@ -136,6 +140,9 @@ func newBacking(decision *Decision) *backing {
 		b.ballotCounts[required] = 0
 		b.missingCounts[required.validator]++
 	}
+	for validator := range decision.votes.repeatedBy.All() {
+		b.ballotCounts[assertion{validator, repeatedText}] = 0
+	}
 	return b
 }
 
@@ -171,7 +178,11 @@ func (b *backing) listAssertions(validator int, statement *ballot.Statement) []a
 		return nil // The statement concerns another proposal.
 	}
 	var assertions []assertion
-	for _, text := range listStatementTexts(statement, attempt, b.entry) {
+	texts := listStatementTexts(statement, attempt, b.entry)
+	if table := b.entry.GetDecision().GetVotes(); len(table.GetRepeatedBy()) > 0 && len(texts) > 0 && isCountedVote(table, validator, statement.Vote) {
+		texts = append(texts, repeatedText)
+	}
+	for _, text := range texts {
 		if _, isRequired := b.ballotCounts[assertion{validator, text}]; isRequired {
 			assertions = append(assertions, assertion{validator, text})
 		}
@@ -196,7 +207,7 @@ func (b *backing) addBallot(proof *ballot.Proof) {
 		}
 	}
 	for made := range added.attemptIDs {
-		if b.ballotCounts[made]++; b.ballotCounts[made] == 1 {
+		if b.ballotCounts[made]++; b.ballotCounts[made] == 1 && made.text != repeatedText {
 			b.missingCounts[made.validator]--
 		}
 	}
@@ -206,12 +217,14 @@ func (b *backing) addBallot(proof *ballot.Proof) {
 }
 
 // selectMinimal returns, in canonical order, ballots that back every assertion and of which none is redundant,
-// and the attempts that they need. It prefers earlier ballots, and consumes the backing.
+// those of listRepetitions, and the attempts that they need. It prefers earlier ballots, and consumes the backing.
 func (b *backing) selectMinimal() ([]*pb.BallotProof, []*pb.Attempt) {
 	var selected []*backingBallot
+	repetitions := b.listRepetitions()
 	for _, candidate := range slices.Backward(b.ballots) {
 		assertions := slices.Collect(maps.Keys(candidate.attemptIDs))
-		if slices.ContainsFunc(assertions, func(backed assertion) bool { return b.ballotCounts[backed] == 1 }) {
+		isOnlyBacking := func(backed assertion) bool { return b.ballotCounts[backed] == 1 }
+		if slices.Contains(repetitions, candidate) || slices.ContainsFunc(assertions, isOnlyBacking) {
 			selected = append(selected, candidate)
 			continue
 		}
@@ -219,12 +232,7 @@ func (b *backing) selectMinimal() ([]*pb.BallotProof, []*pb.Attempt) {
 			b.ballotCounts[backed]--
 		}
 	}
-	slices.SortFunc(selected, func(x, y *backingBallot) int {
-		return cmp.Or(
-			cmp.Compare(x.Body.GetValidator(), y.Body.GetValidator()),
-			cmp.Compare(x.Body.GetSequence(), y.Body.GetSequence()),
-			bytes.Compare(x.Signed.GetBody(), y.Signed.GetBody()))
-	})
+	slices.SortFunc(selected, compareBallots)
 	var proofs []*pb.BallotProof
 	var ids []signing.Digest
 	for _, kept := range selected {
@@ -236,4 +244,28 @@ func (b *backing) selectMinimal() ([]*pb.BallotProof, []*pb.Attempt) {
 		attempts = append(attempts, b.attempts[id])
 	}
 	return proofs, attempts
+}
+
+func compareBallots(x, y *backingBallot) int {
+	return cmp.Or(
+		cmp.Compare(x.Body.GetValidator(), y.Body.GetValidator()),
+		cmp.Compare(x.Body.GetSequence(), y.Body.GetSequence()),
+		bytes.Compare(x.Signed.GetBody(), y.Signed.GetBody()))
+}
+
+// listRepetitions returns, for each validator in repeated_by, its latest distinct ballots with its verdict.
+func (b *backing) listRepetitions() (repetitions []*backingBallot) {
+	byValidator := map[int][]*backingBallot{}
+	for _, candidate := range b.ballots {
+		validator := int(candidate.Body.GetValidator())
+		if _, isRepetition := candidate.attemptIDs[assertion{validator, repeatedText}]; isRepetition {
+			byValidator[validator] = append(byValidator[validator], candidate)
+		}
+	}
+	for _, ballots := range byValidator {
+		slices.SortStableFunc(ballots, compareBallots)
+		ballots = slices.CompactFunc(ballots, func(x, y *backingBallot) bool { return compareBallots(x, y) == 0 })
+		repetitions = append(repetitions, ballots[max(len(ballots)-maxRepeatedBallots, 0):]...)
+	}
+	return repetitions
 }

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -17,6 +18,8 @@ const (
 	lookbackFactor      = 4
 	// chunkBlocks consecutive blocks are read from one end of a proposal's blocks, and then from the other.
 	chunkBlocks = 512
+	// maxCollectedRepetitions bounds the ballots that a faulty validator can make the collector hold.
+	maxCollectedRepetitions = 4 * maxRepeatedBallots
 )
 
 // AttachBallots sets the ballots and attempts of a full certificate from the finalized blocks that getBlock returns.
@@ -86,9 +89,10 @@ func (c *ballotCollector) readBallots(height uint64) ([]*ballot.Proof, error) {
 }
 
 // collectRange reads from both ends until every assertion has a ballot. A proposal that was pending
-// for long has its votes before and after the outage or backlog that delayed it.
+// for long has its votes before and after the outage or backlog that delayed it. A repeated vote can be in any block.
 func (c *ballotCollector) collectRange(firstHeight, endHeight uint64) error {
-	for isFront := true; firstHeight < endHeight && c.checkComplete() != nil; isFront = !isFront {
+	hasRepetitions := !c.decision.votes.repeatedBy.IsEmpty()
+	for isFront := true; firstHeight < endHeight && (hasRepetitions || c.checkComplete() != nil); isFront = !isFront {
 		chunkHeight, blockCount := firstHeight, min(endHeight-firstHeight, chunkBlocks)
 		if isFront {
 			firstHeight += blockCount
@@ -108,7 +112,7 @@ func (c *ballotCollector) collectRange(firstHeight, endHeight uint64) error {
 func (c *ballotCollector) collectBlock(height uint64) error {
 	proofs, err := c.readBallots(height)
 	for _, proof := range proofs {
-		if c.missingCounts[int(proof.Body.GetValidator())] > 0 {
+		if validator := int(proof.Body.GetValidator()); c.missingCounts[validator] > 0 || c.needsRepetition(proof) {
 			c.collectBallot(proof, height)
 		}
 	}
@@ -159,7 +163,18 @@ func (c *ballotCollector) isNeeded(validator int, record ballot.Record) bool {
 		return false
 	}
 	backed := c.listAssertions(validator, &c.reader.BuildStatements([]ballot.Record{record}, ids)[0])
-	return slices.ContainsFunc(backed, func(required assertion) bool { return c.ballotCounts[required] == 0 })
+	return slices.ContainsFunc(backed, func(required assertion) bool {
+		return c.ballotCounts[required] == 0 || required.text == repeatedText && c.ballotCounts[required] < maxCollectedRepetitions
+	})
+}
+
+// needsRepetition reports whether a vote in the ballot would be a further one of a validator in repeated_by.
+// Copies do not count, because a leader can order a ballot any number of times.
+func (c *ballotCollector) needsRepetition(proof *ballot.Proof) bool {
+	_, isRepeated := c.ballotCounts[assertion{int(proof.Body.GetValidator()), repeatedText}]
+	return isRepeated && !slices.ContainsFunc(c.ballots, func(other *backingBallot) bool {
+		return bytes.Equal(other.Signed.GetBody(), proof.Signed.GetBody())
+	})
 }
 
 // resolvePositions returns the attempt ID of each record, or nil if a position names no attempt.

@@ -2,7 +2,9 @@ package verify
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -12,6 +14,7 @@ import (
 // voteTable holds the decoded bitmaps of a decision. Its slices are parallel to the rows of pb.VoteTable.
 type voteTable struct {
 	storedBy, checkedBy, endorsedBy, rejectedBy validatorset.Set
+	repeatedBy                                  validatorset.Set
 	abstentions                                 []validatorset.Set
 	citations                                   []policy.CitationSupport
 }
@@ -46,6 +49,9 @@ func decodeVoteTable(record *pb.Decision, validatorCount int) (voteTable, error)
 	for _, row := range votes.GetAbstentions() {
 		table.abstentions = append(table.abstentions, decodeVoters("abstentions", row.GetValidators()))
 	}
+	if table.repeatedBy = decodeBitmap("repeated_by", votes.GetRepeatedBy()); !table.repeatedBy.Subtract(voters).IsEmpty() {
+		firstError = cmp.Or(firstError, errors.New("repeated_by has a validator without a verdict"))
+	}
 	for index, row := range votes.GetCitations() {
 		citedBy := decodeBitmap("cited_by", row.GetCitedBy())
 		var verdictVoters validatorset.Set
@@ -75,4 +81,24 @@ func (t *voteTable) findVoters() validatorset.Set {
 		voters = voters.Union(t.citations[index].ConfirmedBy)
 	}
 	return voters
+}
+
+// isCountedVote reports whether table has the validator's verdict, and for an abstention its reason.
+func isCountedVote(table *pb.VoteTable, validator int, vote *pb.Vote) bool {
+	hasValidator := func(bitmap []byte) bool {
+		set, err := validatorset.Decode(bitmap, validatorset.MaxValidators)
+		return err == nil && validator < validatorset.MaxValidators && set.Contains(validator)
+	}
+	switch vote.GetVerdict() {
+	case pb.Verdict_VERDICT_ENDORSE:
+		return hasValidator(table.GetEndorsedBy())
+	case pb.Verdict_VERDICT_REJECT:
+		return hasValidator(table.GetRejectedBy())
+	case pb.Verdict_VERDICT_ABSTAIN:
+		return slices.ContainsFunc(table.GetAbstentions(), func(row *pb.AbstentionRow) bool {
+			return row.GetReason() == vote.GetAbstentionReason() && hasValidator(row.GetValidators())
+		})
+	default:
+		return false
+	}
 }
