@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // convertIndexed returns the Statement that an IndexedStatement denotes.
@@ -32,6 +33,7 @@ func convertIndexed(index *Index, indexed IndexedStatement) Statement {
 
 // clampStatement removes what an Index does not keep.
 func clampStatement(statement *Statement) {
+	statement.SharedRationale = nil
 	if vote := statement.Vote; vote != nil {
 		vote.RationaleDigest, vote.MissingObligation = nil, min(vote.MissingObligation, math.MaxUint8)
 		vote.AbstentionReason = pb.AbstentionReason(min(uint32(vote.AbstentionReason), math.MaxUint8))
@@ -61,6 +63,10 @@ func requireAgreement(t rapid.TB, index *Index, ballots ...[]byte) {
 		indexed, expected = append(indexed, added...), append(expected, decoded...)
 	}
 	for number := range expected {
+		hasRationale := len(expected[number].Vote.GetRationaleDigest()) > 0 || expected[number].SharedRationale != nil
+		if indexed[number].HasRationale != hasRationale {
+			t.Fatalf("HasRationale of statement %d is %t, expected %t", number, !hasRationale, hasRationale)
+		}
 		clampStatement(&expected[number])
 		if actual := convertIndexed(index, indexed[number]); !isEqualStatement(actual, expected[number]) {
 			t.Fatalf("statement %d is %v, expected %v", number, actual, expected[number])
@@ -74,7 +80,8 @@ func drawShortEndorsement(t *rapid.T) Statement {
 		location := rapid.StringMatching(`/[a-z]{0,2}`).Draw(t, "location")
 		vote.Citations = append(vote.Citations, &pb.Citation{Obligation: index + 1, Item: rapid.Uint32Range(0, 129).Draw(t, "item"), Location: location})
 	}
-	return Statement{Position: Position{1, rapid.Uint32Range(0, 20).Draw(t, "offset")}, Stored: true, Vote: vote}
+	shared := rapid.SampledFrom([]*signing.Digest{nil, {1}, {2}}).Draw(t, "shared")
+	return Statement{Position: Position{1, rapid.Uint32Range(0, 20).Draw(t, "offset")}, Stored: true, Vote: vote, SharedRationale: shared}
 }
 
 // The ledger counts what an Index decodes, and a full certificate proves what a Reader decodes.
@@ -83,7 +90,7 @@ func TestIndexAgreesWithReader(t *testing.T) {
 	encodings := rapid.Custom(func(t *rapid.T) []byte {
 		statements := rapid.SliceOfN(rapid.OneOf(rapid.Custom(drawShortEndorsement), rapid.Custom(drawStatement)), 0, 20).Draw(t, "statements")
 		slices.SortStableFunc(statements, func(a, b Statement) int { return a.Position.Compare(b.Position) })
-		encoded := encodeStatements(statements)
+		encoded := encodeStatements(insertMarkers(statements))
 		for range rapid.IntRange(0, 2).Draw(t, "mutationCount") {
 			encoded[len(encoded)-1-rapid.IntRange(0, len(encoded)-1).Draw(t, "distanceFromEnd")] = rapid.Byte().Draw(t, "value")
 		}

@@ -64,6 +64,8 @@ type chain struct {
 	reports map[int][]byte
 	// segment is Ballot.segment of all ballots.
 	segment []byte
+	// rationales holds, by validator, the three fields for rationales of its next ballot.
+	rationales map[int]*queuedRationales
 	// extraBallots go first in the next block.
 	extraBallots []*pb.SignedBallot
 	// positions holds each attempt's latest position.
@@ -75,7 +77,7 @@ func newChain(fixture *genesistest.Fixture) *chain {
 	return &chain{
 		Fixture: fixture, current: fixture.Log, blockVersion: signing.ProtocolVersion,
 		panelNumber: 1, nowMs: startTimeMs, online: validatorset.NewRange(size), positions: map[signing.Digest]ballot.Position{},
-		attempts: make([][]*pb.Attempt, size), statements: make([][]ballot.Statement, size),
+		attempts: make([][]*pb.Attempt, size), statements: make([][]ballot.Statement, size), rationales: map[int]*queuedRationales{},
 	}
 }
 
@@ -126,6 +128,11 @@ func (c *chain) signBallot(validator int, sequence uint64, timestampMs int64) *p
 	body := &pb.Ballot{Validator: uint32(validator), Sequence: sequence, TimestampMs: timestampMs, Attempts: c.attempts[validator]}
 	body.UnusableValidators, body.Segment = c.reports[validator], c.segment
 	body.ClockBehind = timestampMs < c.ledgerTimeMs-minJumpMs
+	if queued := c.rationales[validator]; queued != nil {
+		body.RationaleBatch, body.RationaleCiphertexts = queued.batch, queued.ciphertexts
+		body.RationaleAcknowledgements = ballot.EncodeRationaleAcknowledgements(queued.acknowledgements)
+		delete(c.rationales, validator)
+	}
 	signed := ballot.Sign(c.Log.Committee.Scope, c.Validators[validator], body, c.statements[validator])
 	c.attempts[validator], c.statements[validator] = nil, nil
 	return signed
@@ -165,7 +172,9 @@ type harness struct {
 	t                testing.TB
 	ledger, restored *Ledger
 	entries          []Entry
-	verifier         *verify.Verifier
+	// observeBlock, if set, gets each block after its execution.
+	observeBlock func(payload []byte, result *Result)
+	verifier     *verify.Verifier
 }
 
 func editParameters(edit func(*pb.Parameters)) func(*pb.Genesis) {
@@ -184,9 +193,13 @@ func newHarness(t testing.TB, edits ...func(*pb.Genesis)) *harness {
 }
 
 func startHarness(t testing.TB, fixture *genesistest.Fixture) *harness {
-	h := &harness{chain: newChain(fixture), t: t, ledger: New(fixture.Log), restored: New(fixture.Log), verifier: verify.New(fixture.Log)}
+	h := newEmptyHarness(t, fixture)
 	h.executeBlock(0)
 	return h
+}
+
+func newEmptyHarness(t testing.TB, fixture *genesistest.Fixture) *harness {
+	return &harness{chain: newChain(fixture), t: t, ledger: New(fixture.Log), restored: New(fixture.Log), verifier: verify.New(fixture.Log)}
 }
 
 func (h *harness) executeBlock(stepMs int64) *Result {
@@ -231,6 +244,9 @@ func (h *harness) executeBlock(stepMs int64) *Result {
 			h.t.Fatalf("restored checkpoint is %v, expected %v", h.restored.GetCheckpoint(), result.Checkpoint)
 		}
 	}
+	if h.observeBlock != nil {
+		h.observeBlock(payload, result)
+	}
 	return result
 }
 
@@ -262,7 +278,10 @@ func formatResult(l *Ledger, result *Result) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "checkpoint %x admitted %v available %v closed %v ignored %v confirm %v responsive %v pending %d",
 		signing.Marshal(result.Checkpoint), result.Admitted, result.Available, result.Closed, result.Ignored, result.NeedConfirmation, l.GetResponsive(), l.CountPending())
-	fmt.Fprint(&text, " rejected ", result.RejectedActions, " widened ", result.Widened, result.Panels)
+	fmt.Fprint(&text, " rejected ", result.RejectedActions, " widened ", result.Widened, result.Panels, " rationales ", result.Rationales)
+	if count := len(l.ListUnsealedRationaleBundles()); count > 0 {
+		fmt.Fprintf(&text, " unsealed %d %x", count, signing.Marshal(l.ListUnsealedRationaleBundles()[0]))
+	}
 	for attempt := range l.ListAttempts() {
 		fmt.Fprintf(&text, "\n%s %s %v %t %t", attempt.ID, attempt.ProposalID, attempt.Position, attempt.IsAvailable(), attempt.NeedsVotes())
 	}

@@ -27,6 +27,8 @@ type randomLoad struct {
 	*harness
 	random  *rand.Rand
 	history []*pb.Attempt
+	// completeBallots, if set, runs once the statements of a block are queued.
+	completeBallots func()
 }
 
 func (r *randomLoad) drawSet(probability float64) (set validatorset.Set) {
@@ -83,6 +85,9 @@ func (r *randomLoad) executeRandomBlock() *Result {
 	for attempt := range r.ledger.ListAttempts() {
 		r.queueRandomStatements(attempt)
 	}
+	if r.completeBallots != nil {
+		r.completeBallots()
+	}
 	return r.executeBlock([]int64{0, 20, 20, 100, 100, 300, 300, 1_200}[r.random.IntN(8)])
 }
 
@@ -137,7 +142,8 @@ func (h *harness) requireDrained() {
 		"proposals": len(l.proposals), "pending": len(l.pending), "dormant": len(l.dormant), "drawsByChange": len(l.drawsByChange),
 		"attempts": len(l.attempts), "attemptsByIngress": int(slices.Max(l.attemptsByIngress)),
 		"timers": len(l.unauthenticated) + len(slices.Collect(l.ListAttempts())) + len(slices.Collect(l.evidenceTimers.listValues())) + l.confirmationTimers.Len() + l.wideningTimers.Len(), "decidedKeys": l.decidedKeys.countKeys(), "cooldown": l.cooldown.exact.countKeys(),
-		"positions": l.positions.byteCount + len(l.positions.blocks) + len(l.positions.pinned),
+		"rationaleBlocks": len(l.rationaleBlocks),
+		"positions":       l.positions.byteCount + len(l.positions.blocks) + len(l.positions.pinned),
 	} {
 		requireEqual(h.t, "size of "+name, size, 0)
 	}

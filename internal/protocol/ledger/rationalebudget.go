@@ -94,6 +94,7 @@ func (l *Ledger) refillRationaleBudgets(stepMs int64) {
 	minUsageBytes := -RationaleBytesPerVote * int64(len(l.pending))
 	for index := range l.validators {
 		account := &l.validators[index].rationales
-		account.usageBytes = max(account.usageBytes-stepMs*rationaleBytesPerMs, minUsageBytes)
+		refilledBytes := min(stepMs*rationaleBytesPerMs, max(account.usageBytes, 0))
+		account.usageBytes = max(account.usageBytes-refilledBytes, minUsageBytes)
 	}
 }
