@@ -104,6 +104,10 @@ func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount i
 			// Every later stage would wait for the same validators: a slow lineage without a minimum, or unresponsive ones.
 			l.setWideningTimer(p, 0)
 			return 0
+		case l.getRules().IsVersion6 && rule.MayCommit(current, valid) && !p.commitsWithMembers(tally, current):
+			// The commit awaits the dissent of validators that nobody has asked, so they cannot be late.
+			index := slices.IndexFunc(later, func(stage *policy.Stage) bool { return p.commitsWithMembers(tally, stage) })
+			l.widenProposal(p, min(p.stageIndex+1+max(index, 0), len(p.panel.Stages)-1))
 		case p.mayBeDecided(expected) && (!isDue || !l.admitLateWidening(p, expected)):
 			return l.scheduleWidening(p, current.Members.Intersect(expected.Outstanding))
 		default:
@@ -116,6 +120,12 @@ func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount i
 // mayCommitWithoutSilentMembers reports whether endorsements from outside the proposal's stage would end the wait for the dissent of its members.
 func (p *proposal) mayCommitWithoutSilentMembers(tally policy.Tally) bool {
 	tally.Endorsers = tally.Endorsers.Union(tally.Outstanding.Subtract(p.panel.Stages[p.stageIndex].Members))
+	return p.domain.Rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
+}
+
+// commitsWithMembers reports whether the endorsements of the stage's outstanding members would commit the proposal.
+func (p *proposal) commitsWithMembers(tally policy.Tally, stage *policy.Stage) bool {
+	tally.Endorsers = tally.Endorsers.Union(tally.Outstanding.Intersect(stage.Members))
 	return p.domain.Rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
 }
 

@@ -238,3 +238,24 @@ func TestPanelWidensToTheFirstStageThatCanCommit(t *testing.T) {
 		h.requireDecision(h.executeBlock(20), committed, 0)
 	}
 }
+
+// With f = 0 and two members per lineage, one rejection outside the panel exceeds its lineage's budget.
+func TestCommitThatAwaitsDissentOutsideTheStageWidensAtOnce(t *testing.T) {
+	h := startHarness(t, newPanelFixture(8, func(source *pb.Genesis) {
+		source.GetConfiguration().ByzantineCount = 0
+		for index, validator := range source.GetConfiguration().GetValidators() {
+			validator.Lineage, validator.Sources = source.GetConfiguration().GetValidators()[index%4].GetLineage(), nil
+		}
+	}))
+	id := h.startVoting("key", "network")
+	members := h.requirePending(id).GetPanel().Members
+	h.runFor(1_000) // These votes give the lineages a timeout of 4 s.
+	h.queueVote(members, id, newEndorsement(""))
+	requireIDs(t, "widened attempts", h.executeBlock(0).Widened, id)
+	for validator := range validatorset.NewRange(8).Subtract(members).All() {
+		if h.requirePending(id).IsAskedOf(validator) {
+			h.queueVote(validatorset.New(validator), id, newEndorsement(""))
+		}
+	}
+	h.requireDecision(h.executeBlock(0), committed, 0)
+}

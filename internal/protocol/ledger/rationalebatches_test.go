@@ -105,7 +105,7 @@ func TestAcknowledgementOfAnotherChainHasNoEffect(t *testing.T) {
 	ordered := h.admitBatch(0, 101)
 	requireEqual(t, "position", ordered.Position, orphaned.Position)
 	h.queueBatchAcknowledgements(everyone, everyone, orphaned)
-	h.executeBlock(1)
+	requireEqual(t, "count of durable batches", len(h.executeBlock(1).Rationales.Durable), 0)
 	requireEqual(t, "holders", h.ledger.FindPendingRationales(ordered.Position).StoredBy, validatorset.Set{})
 }
 
@@ -121,6 +121,7 @@ func TestForgedBallotsNeitherAnnounceNorAcknowledge(t *testing.T) {
 	}
 	genuine := h.admitBatch(1, 100)
 	requireEqual(t, "offset after the forged announcements", genuine.Position.Offset, validatorCount)
+	requireEqual(t, "batch is pending", h.ledger.FindPendingRationales(ordered.Position) != nil, true)
 	requireEqual(t, "holders", h.ledger.FindPendingRationales(ordered.Position).StoredBy, validatorset.Set{})
 }
 

@@ -144,7 +144,8 @@ func (s *stagedStatements) sortVotes() {
 		s.voteIndexes[staged.voteEnd] = uint32(index)
 		staged.voteEnd++
 		isJudged := vote.GetVerdict() != pb.Verdict_VERDICT_UNSPECIFIED && !staged.proposal.hasObjectionCheck()
-		if isJudged && (!column.isWidened || staged.proposal.measuresLatencyOf(int(vote.validator))) {
+		isRepeated := staged.proposal.votes.deferred.hasFinalVerdict(int(vote.validator))
+		if isJudged && !isRepeated && (!column.isWidened || staged.proposal.measuresLatencyOf(int(vote.validator))) {
 			s.timedVotes = append(s.timedVotes, timedVote{validator: int(vote.validator), admittedAtMs: column.admittedAtMs})
 		}
 	}
