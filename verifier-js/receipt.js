@@ -14,7 +14,7 @@ import {verifyWaiver} from './waiver.js';
 /** @import {Message} from './protobuf.js' */
 
 /** The reasons of the escalations that do not follow from votes. */
-const administrativeReasons = ['ATTEMPT_LIMIT', 'EVIDENCE_OMITTED', 'SUSPENDED', 'REVOKED', 'RESTRICTED', 'EPOCH_ENDED'].map((name) => `ESCALATION_REASON_${name}`);
+const administrativeReasons = ['ATTEMPT_LIMIT', 'EVIDENCE_OMITTED', 'SUSPENDED', 'REVOKED', 'RESTRICTED', 'EPOCH_ENDED', 'UNRECORDED_DISSENT'].map((name) => `ESCALATION_REASON_${name}`);
 
 /** @param {unknown} genesisJSON */
 export const getLogId = (genesisJSON) => hashMessage('genesis', 'Genesis', decodeMessage('Genesis', genesisJSON)).toString('hex');

@@ -71,7 +71,7 @@ func (d *Decision) IsDecidedByVotes() bool {
 		pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT, pb.EscalationReason_ESCALATION_REASON_SUSPENDED,
 		pb.EscalationReason_ESCALATION_REASON_REVOKED, pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED:
 		return false
-	case pb.EscalationReason_ESCALATION_REASON_RESTRICTED:
+	case pb.EscalationReason_ESCALATION_REASON_RESTRICTED, pb.EscalationReason_ESCALATION_REASON_UNRECORDED_DISSENT:
 		return false
 	case pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED:
 		// A proposal that was admitted after its profile's expiry takes no votes, even if a correction of ledger time undoes the expiry.
@@ -150,6 +150,9 @@ func (d *Decision) Describe() string {
 	case pb.EscalationReason_ESCALATION_REASON_EVIDENCE_OMITTED:
 		return "evidence omitted: this change was refused within the cooldown, and the item cited against it is missing or has an older substitute; " +
 			"include that item, or only newer attested items of its kind"
+	case pb.EscalationReason_ESCALATION_REASON_UNRECORDED_DISSENT:
+		return "unrecorded dissent: rejections forbid the commit, but the entry omits them, " +
+			"because their validators did not store their rationales before the deadline"
 	case pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT:
 		return "attempt limit: too many proposals of this change are pending or drew a dissent within the cooldown"
 	case pb.EscalationReason_ESCALATION_REASON_SUSPENDED:

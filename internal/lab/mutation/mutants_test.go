@@ -489,7 +489,7 @@ var mutants = []mutant{
 	},
 	{
 		"first verdict is final",
-		[]patch{{"internal/protocol/ledger/votes.go", " && !t.endorsedBy.Contains(validator) && !t.rejectedBy.Contains(validator)", ""},
+		[]patch{{"internal/protocol/ledger/votes.go", "t.hasFinalVerdict(validator) || t.deferred.hasFinalVerdict(validator)", "false"},
 			{"internal/protocol/ledger/draw.go", "a.IsAskedOf(validator) && !p.votes.getAnswered().Contains(validator)", "a.IsAskedOf(validator)"}},
 		simPackage, "TestFirstVerdictSurvivesARestart", "also have another verdict",
 	},

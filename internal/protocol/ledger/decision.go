@@ -67,7 +67,7 @@ func (l *Ledger) buildTally(p *proposal) policy.Tally {
 	}
 	if len(l.listAwaitedLineages(p.domain)) == 0 {
 		tally.Abstainers = answered.Subtract(p.votes.endorsedBy).Subtract(tally.Rejecters).Subtract(tally.Outstanding)
-		tally.IsPastDeadline = l.isPastDeadline(p) && !l.isInBacklog(p, tally)
+		tally.IsPastDeadline = l.isPastDeadline(p) && !l.isInBacklog(p, tally) && !l.awaitsDeferredVotes(p, tally)
 	}
 	return tally
 }

@@ -22,7 +22,12 @@ import (
 type deferredVotes struct {
 	verdicts
 	attachments []attachment
+	// awaitedUntilMs is the vote clock's time until which the newest of the votes extends the deadline.
+	awaitedUntilMs int64
 }
+
+// deferralGraceMs exceeds the 2 s after which an author repeats a vote with its ciphertext, and the time to order that.
+const deferralGraceMs = 4000
 
 // attachment names votes that count once their validators' batches with this height and ordinal are durable.
 // Authors cut their batches at the same heights, so one attachment usually has all votes of a proposal.
@@ -45,8 +50,10 @@ func (a *Attempt) AwaitsRationales(validator int) bool {
 	return slices.ContainsFunc(a.proposal.votes.deferred.attachments, hasVoter)
 }
 
+func (d *deferredVotes) getFinalVoters() validatorset.Set { return d.endorsedBy.Union(d.rejectedBy) }
+
 func (d *deferredVotes) getVoters() validatorset.Set {
-	voters := d.endorsedBy.Union(d.rejectedBy)
+	voters := d.getFinalVoters()
 	for index := range d.abstentions {
 		voters.AddAll(&d.abstentions[index].validators)
 	}
@@ -130,7 +137,7 @@ func (t *voteTable) countDeferred(voters validatorset.Set) (isChanged bool) {
 // discardDeferred leaves the table that the entry records.
 func (t *voteTable) discardDeferred() {
 	t.repeatedBy = t.repeatedBy.Subtract(t.deferred.getVoters())
-	if citers := t.deferred.endorsedBy.Union(t.deferred.rejectedBy); !citers.IsEmpty() {
+	if citers := t.deferred.getFinalVoters(); !citers.IsEmpty() {
 		t.removeCiters(citers)
 	}
 	t.deferred = deferredVotes{}
@@ -139,6 +146,14 @@ func (t *voteTable) discardDeferred() {
 // hasUnrecordedDissent reports whether deferred rejections forbid the commit that the tally gives.
 func (p *proposal) hasUnrecordedDissent(tally policy.Tally) bool {
 	return !p.votes.deferred.rejectedBy.IsEmpty() && !p.commitsDespite(tally, p.votes.getOrderedRejecters())
+}
+
+// awaitsDeferredVotes reports whether the deadline of a proposal waits for recent deferred votes that can change its result.
+// Only a validator's first deferred vote starts that wait, so each liar adds at most deferralGraceMs.
+func (l *Ledger) awaitsDeferredVotes(p *proposal, tally policy.Tally) bool {
+	d := &p.votes.deferred
+	return p.domain.voteMs < d.awaitedUntilMs && !l.isPastExtendedDeadline(p) &&
+		(!d.rejectedBy.IsEmpty() || !d.endorsedBy.IsEmpty() && l.wouldCommitWith(p, tally, d.endorsedBy))
 }
 
 // attachVotes follows the current block's votes on p. It detaches those whose batches were not admitted.
@@ -184,7 +199,7 @@ func (l *Ledger) releaseVotes(block *rationaleBlock, ordinal uint16, authors val
 // restoreDeferredVotes must follow restoreRationaleBlocks.
 func (l *Ledger) restoreDeferredVotes(p *proposal, message *pb.SnapshotProposal, bitmaps *bitmapDecoder) error {
 	d := &p.votes.deferred
-	d.verdicts = decodeVerdicts(message.GetDeferredVotes(), bitmaps)
+	d.verdicts, d.awaitedUntilMs = decodeVerdicts(message.GetDeferredVotes(), bitmaps), message.GetDeferredUntilMs()
 	for _, source := range message.GetAttachments() {
 		block := l.findRationaleBlock(source.GetHeight())
 		if block == nil || source.GetOrdinal() > math.MaxUint16 {

@@ -253,3 +253,23 @@ func TestStageWidensPastMembersWhoseBatchesNeverBecomeDurable(t *testing.T) {
 		requireEqual(t, "grant of bytes", isGranted, h.requirePending(id).IsAskedOf(validator))
 	}
 }
+
+func TestDeadlineWaitsOnceForDeferredEndorsementsThatWouldCommit(t *testing.T) {
+	require.SkipIfShort(t)
+	for _, isRepeatedInline := range []bool{true, false} {
+		h := newHarness(t)
+		id := h.startVoting("key", "network")
+		h.queueVote(newSpan(0, 47), id, newEndorsement(""))
+		h.queueVote(newSpan(49, 62), id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
+		h.runFor(h.Log.Parameters.GetDecisionDeadlineMs() - 100)
+		h.orderDeferred(newSpan(47, 49), id, newEndorsement(""))
+		h.runFor(deferralGraceMs - 100)
+		h.orderDeferred(newSpan(47, 49), id, newEndorsement(""))
+		if isRepeatedInline {
+			h.queueInline(newSpan(47, 49), id, newEndorsement(""))
+			h.requireDecision(h.executeBlock(100), committed, 0)
+		} else {
+			h.requireDecision(h.executeBlock(100), escalated, pb.EscalationReason_ESCALATION_REASON_DEADLINE)
+		}
+	}
+}

@@ -216,6 +216,9 @@ func (l *Ledger) applyStatements() {
 		if staged.fitsProposal() {
 			staged.table.rows = append(p.votes.rows[:0], staged.table.rows...)
 		}
+		if deferred := &staged.table.deferred; !deferred.getFinalVoters().Subtract(p.votes.deferred.getFinalVoters()).IsEmpty() {
+			deferred.awaitedUntilMs = p.domain.voteMs + deferralGraceMs
+		}
 		p.votes = staged.table
 		l.attachVotes(p)
 		l.applyRefutations(p, staged.refutations)

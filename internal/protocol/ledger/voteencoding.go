@@ -69,6 +69,9 @@ func (d *deferredVotes) writeFields(w *wire.Writer) {
 		w.WriteSet(3, &attached.voters)
 		w.EndMessage(start)
 	}
+	if !d.getFinalVoters().IsEmpty() { // Otherwise the time has no effect, and may be stale.
+		w.WriteUint64(28, uint64(d.awaitedUntilMs))
+	}
 }
 
 // restoreMessage fills an empty table from the result of writeMessage.

@@ -230,7 +230,7 @@ func (v *verdicts) getDissenters() validatorset.Set {
 
 // findValidVoters disregards the deferred votes, so the entry's table gives the same result.
 func (t *voteTable) findValidVoters() (endorsers, rejecters validatorset.Set) {
-	return t.findValidVotersWithout(t.deferred.endorsedBy.Union(t.deferred.rejectedBy))
+	return t.findValidVotersWithout(t.deferred.getFinalVoters())
 }
 
 func (t *voteTable) findValidVotersWithout(omitted validatorset.Set) (endorsers, rejecters validatorset.Set) {

@@ -1367,8 +1367,10 @@ type SnapshotProposal struct {
 	// Since version 6. The ordered votes that do not count yet. Their citations are in votes.
 	DeferredVotes *VoteTable            `protobuf:"bytes,26,opt,name=deferred_votes,json=deferredVotes,proto3" json:"deferred_votes,omitempty"`
 	Attachments   []*SnapshotAttachment `protobuf:"bytes,27,rep,name=attachments,proto3" json:"attachments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// By the vote clock. Until then, the deferred votes can extend the deadline.
+	DeferredUntilMs int64 `protobuf:"varint,28,opt,name=deferred_until_ms,json=deferredUntilMs,proto3" json:"deferred_until_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SnapshotProposal) Reset() {
@@ -1588,6 +1590,13 @@ func (x *SnapshotProposal) GetAttachments() []*SnapshotAttachment {
 		return x.Attachments
 	}
 	return nil
+}
+
+func (x *SnapshotProposal) GetDeferredUntilMs() int64 {
+	if x != nil {
+		return x.DeferredUntilMs
+	}
+	return 0
 }
 
 type SnapshotRefutation struct {
@@ -1895,7 +1904,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"used_at_ms\x18\x02 \x01(\x03R\busedAtMs\x124\n" +
 	"\x17used_at_steady_clock_ms\x18\x1e \x01(\x03R\x13usedAtSteadyClockMs\x12*\n" +
 	"\x11retained_until_ms\x18\x1f \x01(\x03R\x0fretainedUntilMs\x12+\n" +
-	"\x11long_fingerprints\x18  \x01(\bR\x10longFingerprints\"\xc7\t\n" +
+	"\x11long_fingerprints\x18  \x01(\bR\x10longFingerprints\"\xf3\t\n" +
 	"\x10SnapshotProposal\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12#\n" +
 	"\rpolicy_digest\x18\x02 \x01(\fR\fpolicyDigest\x12!\n" +
@@ -1926,7 +1935,8 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"graceEndMs\x120\n" +
 	"\x14beyond_attempt_limit\x18\x19 \x01(\bR\x12beyondAttemptLimit\x12;\n" +
 	"\x0edeferred_votes\x18\x1a \x01(\v2\x14.declog.v1.VoteTableR\rdeferredVotes\x12?\n" +
-	"\vattachments\x18\x1b \x03(\v2\x1d.declog.v1.SnapshotAttachmentR\vattachments\"O\n" +
+	"\vattachments\x18\x1b \x03(\v2\x1d.declog.v1.SnapshotAttachmentR\vattachments\x12*\n" +
+	"\x11deferred_until_ms\x18\x1c \x01(\x03R\x0fdeferredUntilMs\"O\n" +
 	"\x12SnapshotRefutation\x12\x1a\n" +
 	"\brejecter\x18\x01 \x01(\rR\brejecter\x12\x1d\n" +
 	"\n" +
