@@ -16,5 +16,25 @@ func init() {
 			[]patch{{"client/pinchain.go", "checkpoint.GetLogSize() < attached.sentPin.GetLogSize() || ", ""}},
 			"./client", chainTest, "rolled back",
 		},
+		mutant{
+			"a read awaits a ballot that is signed after it arrived",
+			[]patch{{"internal/server/replica/readqueue.go", "signedSequence: r.outbox.GetSequence()", "signedSequence: r.outbox.GetExecutedSequence()"}},
+			simPackage, "TestDelayedBlocksConfirmNoReadUnderAnOutdatedConfiguration", "confirmed under configuration",
+		},
+		mutant{
+			"a read whose ballot is late needs a poll",
+			[]patch{{"internal/server/replica/readqueue.go", "q.waiting[1:]; isConfirmed {", "q.waiting[1:]; true {"}},
+			"./internal/server/replica", "TestWaitingReadPollsOnceTheLogStalls", "0 reads poll",
+		},
+		mutant{
+			"a read polls once the log stalls",
+			[]patch{{"internal/server/replica/readqueue.go", " && state.stallDuration < maxReadStall && state.now-read.arrivedAt < maxBallotWait", ""}},
+			simPackage, "TestReadsContinueWhenABusyLogLosesItsQuorum", "has no result",
+		},
+		mutant{
+			"only new entries make a log busy for reads",
+			[]patch{{"internal/server/replica/readqueue.go", " || state.now >= q.busyUntil", ""}},
+			simPackage, "TestReadsDoNotKeepAnIdleLogBusy", "idle log",
+		},
 	)
 }

@@ -85,16 +85,23 @@ func (b *readBarrier) enforceFreshness(next connect.UnaryFunc) connect.UnaryFunc
 	}
 }
 
-// confirmConfiguration waits for a poll under the lease, or else for a barrier.
+// confirmConfiguration waits for an own ballot or a poll under the lease, or else for a barrier.
 func (b *readBarrier) confirmConfiguration(ctx context.Context, backend *Backend, lease time.Duration) (hasPassedBarrier bool, err error) {
-	mayOmitBarrier := func() bool {
-		return lease > 0 && backend.Replica.HasReadLease(lease) && pollConfiguration(ctx, backend)
+	var freshness replica.Freshness
+	confirmUnderLease := func() bool {
+		if lease > 0 && backend.Replica.HasReadLease(lease) {
+			// After an error the freshness is unknown, and the barrier reports the cause.
+			freshness, _ = callOnLoop(ctx, backend, func(done func(replica.Freshness, error)) {
+				backend.Replica.ConfirmRead(func(result replica.Freshness) { done(result, nil) })
+			})
+		}
+		return freshness != replica.FreshnessUnknown
 	}
-	if mayOmitBarrier() {
-		return false, nil
+	if confirmUnderLease() {
+		return freshness == replica.FreshnessBarrier, nil
 	}
-	if err = b.waitUntilCurrent(ctx); err == nil || mayOmitBarrier() { // The replica may meanwhile have noticed that it is cut off.
-		return err == nil, nil
+	if err = b.waitUntilCurrent(ctx); err == nil || confirmUnderLease() { // The replica may meanwhile have noticed that it is cut off.
+		return err == nil || freshness == replica.FreshnessBarrier, nil
 	}
 	return false, newError(connect.CodeUnavailable, "validator's redactions and revocations may be outdated (%s); "+
 		"if the log has lost its quorum for good, restart the validator with --read-only", err.Error())
@@ -104,7 +111,7 @@ func (b *readBarrier) confirmConfiguration(ctx context.Context, backend *Backend
 type receiptResponse interface{ GetCertificate() *pb.Certificate }
 
 // confirmSubmitter returns an error if the caller's access may have been revoked before its request arrived.
-// The ballot that orders a new submission completes confirmation, so only a repeated submission waits for a poll.
+// The ballot that orders a new submission completes confirmation, so only a repeated submission waits.
 func (b *readBarrier) confirmSubmitter(ctx context.Context, backend *Backend, lease time.Duration, confirmation *replica.Confirmation) error {
 	caller := getCaller(ctx)
 	if state := confirmation.GetGovernance(); state != nil && slices.ContainsFunc(allowedRoles[caller.procedure], state.Log.FindClientByKey(caller.client.Key.Bytes).HasRole) {
@@ -119,11 +126,4 @@ func (b *readBarrier) confirmSubmitter(ctx context.Context, backend *Backend, le
 // isSubmission reports whether procedure returns only the receipt of what its request contains.
 func isSubmission(procedure string) bool {
 	return strings.HasPrefix(procedure, declogv1connect.DecisionServiceSubmitProcedure)
-}
-
-func pollConfiguration(ctx context.Context, backend *Backend) bool {
-	isCurrent, err := callOnLoop(ctx, backend, func(done func(bool, error)) {
-		backend.Replica.PollConfiguration(func(isCurrent bool) { done(isCurrent, nil) })
-	})
-	return isCurrent && err == nil
 }

@@ -27,7 +27,7 @@ func (r *Replica) RunReadBarrier(done func(error)) {
 			done(err)
 		case r.GetView() == nil || r.finalized.HasEpochEnded():
 			done(ingress.ErrCatchingUp)
-		case r.outbox.GetExecutedSequence() > earlierSequence && r.GetView().GetLogSize() >= r.finalized.GetCheckpoint().GetLogSize():
+		case r.hasPassedBarrier(earlierSequence):
 			done(nil)
 		case r.finalized.IsCutOff():
 			done(fmt.Errorf("%w: no block was finalized for %v", ingress.ErrUnavailable, r.finalized.GetStallDuration()))
@@ -38,6 +38,14 @@ func (r *Replica) RunReadBarrier(done func(error)) {
 		}
 	}
 	checkProgress()
+}
+
+// hasPassedBarrier reports whether the ledger has executed an own ballot after the one with earlierSequence,
+// and the view covers the finalized entries.
+func (r *Replica) hasPassedBarrier(earlierSequence uint64) bool {
+	view := r.GetView()
+	return r.outbox.GetExecutedSequence() > earlierSequence && view != nil && !r.finalized.HasEpochEnded() &&
+		view.GetLogSize() >= r.finalized.GetCheckpoint().GetLogSize()
 }
 
 // IsReadOnly is safe for concurrent use.

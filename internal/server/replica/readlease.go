@@ -19,6 +19,8 @@ type readLease struct {
 	next      atomic.Pointer[Confirmation]
 	pending   []*Confirmation
 	confirmed atomic.Pointer[Confirmation]
+	// reads have the lease, and await a ballot that needs no clock.
+	reads readQueue
 }
 
 // Confirmation is a time before the replica signed its ballot with sequence, and the result of that ballot's execution.
@@ -52,6 +54,7 @@ func (r *Replica) renewReadLease() {
 		l.pending[0].state.Store(new(r.GetGovernance()))
 		l.confirmed.Store(l.pending[0])
 	}
+	r.readLease.reads.releaseReads(r)
 }
 
 // HasReadLease reports whether GetGovernance reflects every block that was finalized more than duration ago.
