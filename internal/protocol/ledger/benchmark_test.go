@@ -20,15 +20,16 @@ import (
 
 // The benchmarks run 2,000 proposals/s on 64 validators, with a block every 20 ms.
 const (
-	attemptsPerBlock = 40
-	blockIntervalMs  = 20
+	attemptsPerBlock    = 40
+	blockIntervalMs     = 20
+	batchIntervalBlocks = 2
 )
 
 // judgeLatencies are ranges of blocks between an attempt and a validator's vote.
 var judgeLatencies = []struct {
 	name     string
 	min, max uint64
-}{{"fast-judges", 1, 2}, {"slow-judges", 50, 250}}
+}{{"fast-judges", 3, 3}, {"slow-judges", 50, 250}}
 
 // acceptingVerifier keeps signature verification out of the measurements.
 type acceptingVerifier struct{}
@@ -47,7 +48,7 @@ type testBlock struct {
 }
 
 // buildSteadyLoad returns blocks in which each validator stores every attempt and its panel votes on it. All vote on one in 40, and one of them rejects it.
-// Each endorsement cites one of two records for the second obligation. Each validator disperses one bundle of rationales per second.
+// Each endorsement cites one of two records for the second obligation. Votes leave at every batchIntervalBlocks-th height.
 func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistest.Fixture, []testBlock) {
 	fixture := genesistest.NewWithPanels(validatorCount, signingtest.Verifier{})
 	fixture.Log.Committee.Verifier = acceptingVerifier{}
@@ -61,6 +62,7 @@ func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistes
 		scheduled[height][validator] = append(scheduled[height][validator], statement)
 	}
 	var blocks []testBlock
+	previous := &Batch{}
 	for range blockCount {
 		var ids []signing.Digest
 		var panels []validatorset.Set
@@ -83,8 +85,9 @@ func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistes
 			c.statements = due[:]
 			delete(scheduled, c.height+1)
 		}
-		c.segment = encodeRationaleAcknowledgements(c)
+		queueSteadyRationales(c, previous)
 		header, payload := c.buildBlock(blockIntervalMs)
+		previous = DecodeBatch(payload)
 		blocks = append(blocks, testBlock{header, payload})
 		for number, id := range ids {
 			for validator := range validatorCount {
@@ -95,10 +98,9 @@ func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistes
 				}
 				isMember := number == 0 || panels[number].Contains(validator)
 				stored := ballot.Statement{Position: c.positions[id], AttemptID: id, Stored: true, Checked: validator%6 == 0}
-				if latency := minLatency + random.Uint64N(maxLatency-minLatency+1); isMember && latency == 1 {
-					stored.Vote = vote
-				} else if isMember {
-					scheduleStatement(c.height+latency, validator, ballot.Statement{Position: stored.Position, AttemptID: id, Vote: vote})
+				if height := c.height + minLatency + random.Uint64N(maxLatency-minLatency+1); isMember {
+					height += batchIntervalBlocks - 1 - (height-1)%batchIntervalBlocks
+					scheduleStatement(height, validator, ballot.Statement{Position: stored.Position, AttemptID: id, Vote: vote})
 				}
 				scheduleStatement(c.height+1, validator, stored)
 			}
@@ -107,17 +109,26 @@ func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistes
 	return fixture, blocks
 }
 
-// encodeRationaleAcknowledgements returns the acknowledgements of the bundles that are due in the next block.
-func encodeRationaleAcknowledgements(c *chain) []byte {
-	const blocksPerSecond = 1000 / blockIntervalMs
-	acknowledged := &pb.RationaleAcknowledgements{}
-	for author := int(c.height % blocksPerSecond); author < validatorCount; author += blocksPerSecond {
-		root := signing.Hash(fmt.Sprint(author, c.height))
-		acknowledged.Checked = append(acknowledged.Checked, &pb.RationaleBundle{
-			Author: c.Log.Validators[author].GetName(), Number: c.height / blocksPerSecond, Encoding: &pb.Encoding{ShardRoot: root[:], PackedSize: 1000},
-		})
+// queueSteadyRationales gives each vote of the next block a rationale, and each voter a batch.
+// All validators acknowledge the batches of the previous block.
+func queueSteadyRationales(c *chain, previous *Batch) {
+	for offset := range previous.Rationales {
+		position := ballot.Position{Height: c.height, Offset: uint32(offset)}
+		c.queueBatchAcknowledgements(everyone, newSpan(0, 11), OrderedRationales{Position: position, ListDigest: previous.RationalesDigest})
 	}
-	return signing.Marshal(acknowledged)
+	for validator, statements := range c.statements {
+		shared := signing.Hash(fmt.Sprint(validator, c.height))
+		for index := range statements {
+			if statement := &statements[index]; statement.Vote.GetVerdict() == pb.Verdict_VERDICT_ENDORSE {
+				statement.SharedRationale = &shared
+			} else if statement.Vote != nil {
+				statement.Vote = addRationale(statement.Vote)
+			}
+			if statements[index].Vote != nil {
+				c.getQueuedRationales(validator).batch = ballot.RationaleBatch{ShardRoot: shared, PackedSize: 10_000}.Encode()
+			}
+		}
+	}
 }
 
 // BenchmarkSteadyLoad reports the cost of each stage per proposal, which has its panel's votes and 64 acknowledgements.

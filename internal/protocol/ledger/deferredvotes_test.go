@@ -248,10 +248,6 @@ func TestStageWidensPastMembersWhoseBatchesNeverBecomeDurable(t *testing.T) {
 		widened = append(widened, h.executeBlock(20).Widened...)
 	}
 	requireIDs(t, "attempts widened within 200 ms", widened, id)
-	for validator := range everyone.All() {
-		isGranted := h.ledger.GetRationaleAllowance(validator).Bytes > maxRationaleUsageBytes
-		requireEqual(t, "grant of bytes", isGranted, h.requirePending(id).IsAskedOf(validator))
-	}
 }
 
 func TestDeadlineWaitsOnceForDeferredEndorsementsThatWouldCommit(t *testing.T) {

@@ -51,13 +51,6 @@ func (s *stage) asksValidator(validator int) bool {
 	return s.panel == nil || s.panel.Stages[s.stageIndex].Members.Contains(validator)
 }
 
-func (l *Ledger) getAskedValidators(p *proposal) validatorset.Set {
-	if p.panel == nil {
-		return validatorset.NewRange(len(l.validators))
-	}
-	return p.panel.Stages[p.stageIndex].Members
-}
-
 // GetPanel returns the panel of the attempt's proposal, or nil.
 func (a *Attempt) GetPanel() *policy.Panel { return a.proposal.panel }
 
@@ -151,7 +144,6 @@ func (p *proposal) mayBeDecided(expected policy.Tally) bool {
 
 // widenProposal restarts the judge timeout and the deadline, so that a slow lineage is heard in the new stage too.
 func (l *Ledger) widenProposal(p *proposal, stageIndex int) {
-	l.grantRationaleBytes(p.panel.Stages[stageIndex].Members.Subtract(l.getAskedValidators(p)))
 	p.stageIndex, p.widenedAtMs = stageIndex, max(l.evidenceMs, 1)
 	l.setWideningTimer(p, 0)
 	p.availableAtMs = p.domain.voteMs

@@ -3,14 +3,12 @@ package ledger
 import (
 	"errors"
 	"fmt"
-
-	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // Nobody can tell a liar's bytes from a verbose judge's, so the ledger limits what each author makes the others store.
 const (
-	// RationaleBytesPerVote is granted to each validator that an available proposal asks.
-	RationaleBytesPerVote = 4 << 10
+	// RationaleBytesPerVote is granted to each validator for each available proposal that takes votes, whatever its panel.
+	RationaleBytesPerVote = 2 << 10
 	// MinRationaleBatchCostBytes also bounds the number of batches.
 	MinRationaleBatchCostBytes = 1 << 10
 	// MaxPendingRationaleBatches of one author can await their acknowledgements.
@@ -80,11 +78,11 @@ func (l *Ledger) chargeRationales(announced *BatchRationale, sequence uint64) er
 	return nil
 }
 
-// grantRationaleBytes follows the request for one vote of each validator.
-func (l *Ledger) grantRationaleBytes(validators validatorset.Set) {
+// grantRationaleBytes takes the number of proposals that the block has opened for votes.
+func (l *Ledger) grantRationaleBytes(proposalCount int) {
 	if l.getRules().IsVersion6 {
-		for validator := range validators.All() {
-			l.validators[validator].rationales.usageBytes -= RationaleBytesPerVote
+		for index := range l.validators {
+			l.validators[index].rationales.usageBytes -= RationaleBytesPerVote * int64(proposalCount)
 		}
 	}
 }

@@ -196,14 +196,18 @@ func (l *Ledger) applyStatements() {
 		staged := &l.staged.attempts[index]
 		staged.attempt.StoredBy, staged.attempt.CheckedBy = staged.storedBy, staged.checkedBy
 	}
+	openedCount := 0
 	for index := range l.staged.attempts {
 		// Of the attempts that become available together, the oldest counts as the first, because it is the one being judged.
 		for _, attempt := range l.staged.attempts[index].attempt.proposal.attempts {
 			if !attempt.isAvailable && l.hasDurableEvidence(&attempt.StoredBy, &attempt.CheckedBy) {
-				l.markAvailable(attempt)
+				if l.markAvailable(attempt); attempt.proposal.available == attempt && attempt.NeedsVotes() {
+					openedCount++
+				}
 			}
 		}
 	}
+	l.grantRationaleBytes(openedCount)
 	for index := range l.staged.votes {
 		staged := &l.staged.votes[index]
 		p := staged.proposal
@@ -251,7 +255,6 @@ func (l *Ledger) markAvailable(attempt *Attempt) {
 	if p.recordsVotes() {
 		p.availableAtMs = p.domain.voteMs
 		p.voteTimer.moveTo(&p.domain.judgeTimers, p)
-		l.grantRationaleBytes(l.getAskedValidators(p))
 	}
 	l.markChanged(p)
 }
