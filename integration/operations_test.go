@@ -160,6 +160,7 @@ func (o *operations) writeInput(b *testing.B, count, paddingBytes int) (director
 "configuration":{"root_module":{"resources":[{"address":"aws_vpc_security_group_ingress_rule.r"}]}},"prior_state":{"values":{"root_module":{"resources":[%s]}}}}`,
 		time.Now().UTC().Format(time.RFC3339), strings.Join(changes, ","), strings.Join(groups, ","))
 	require.NoError(b, os.WriteFile(filepath.Join(directory, "plan.json"), []byte(plan), 0o600))
+	require.NoError(b, os.WriteFile(filepath.Join(directory, "declog-disclosure.toml"), []byte("[['*']]\n'*' = '*'\n"), 0o600))
 	o.runCLI(b, directory, "plan plan.json --simulate-evidence CLUSTER")
 	return directory
 }

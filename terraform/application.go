@@ -70,14 +70,32 @@ type pendingResource struct {
 	mayBeCreated, hasEarlyDeletion bool
 }
 
-// CreateApplication is CreateWorkspace for a plan that is applied through a proxy of its providers.
-func CreateApplication(directory string, original *Plan) (*Application, error) {
-	if original.sources == nil {
+// copyForProxy returns the plan that an Application changes.
+func (p *Plan) copyForProxy() (*Plan, error) {
+	if p.sources == nil {
 		return nil, fmt.Errorf("the plan lacks its configuration files: %w", ErrSavedPlanRequired)
 	}
-	plan := *original
+	plan := *p
 	plan.isProxied, plan.document.ResourceChanges = true, slices.Clone(plan.document.ResourceChanges)
-	workspace, err := CreateWorkspace(directory, &plan)
+	return &plan, nil
+}
+
+// CheckApplication returns the error with which CreateApplication would refuse the plan. It writes nothing.
+func (p *Plan) CheckApplication() error {
+	plan, err := p.copyForProxy()
+	if err == nil {
+		_, err = plan.mapResources(nil)
+	}
+	return err
+}
+
+// CreateApplication is CreateWorkspace for a plan that is applied through a proxy of its providers.
+func CreateApplication(directory string, original *Plan) (*Application, error) {
+	plan, err := original.copyForProxy()
+	if err != nil {
+		return nil, err
+	}
+	workspace, err := CreateWorkspace(directory, plan)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +107,7 @@ func CreateApplication(directory string, original *Plan) (*Application, error) {
 	for index, r := range plan.document.ResourceChanges {
 		changes[objectKey{r.Address, r.Deposed}] = &plan.document.ResourceChanges[index]
 	}
-	a := &Application{Workspace: workspace, plan: &plan, occurrences: map[string]int{}}
+	a := &Application{Workspace: workspace, plan: plan, occurrences: map[string]int{}}
 	a.stepEnded.L = &a.mutex
 	for _, m := range mappers {
 		r := m.resource
@@ -129,13 +147,12 @@ func (m *resourceMapper) deferResource(mappingErr error) error {
 	case !isUnknown && (mappingErr != nil || len(m.gaps) == 0 || m.hasLastingGap || deletesFirst):
 		return mappingErr
 	}
-	m.state = stateDeferred
 	for _, change := range m.changes { // The final values of an existing resource can still show a narrowing.
 		if err := domains.CheckChangeRules(change.Change); err != nil && m.before == nil {
 			return m.resource.wrapError(fmt.Errorf("the shipped policy refuses the known values of its change %s: %w", change.GetAction(), err))
 		}
 	}
-	m.changes = nil
+	m.deferChanges()
 	return m.resource.wrapError(m.err)
 }
 
@@ -152,7 +169,7 @@ func deferConflictingRules(mappers []*resourceMapper) {
 		addsPublicRule := slices.ContainsFunc(m.newEffects.rules, func(rule firewallRule) bool { return hasDeferredRule[rule.groupID] && rule.isPublicIngress() })
 		if addsPublicRule && m.state == stateDecided && len(m.gaps) == 0 && m.resource.Change.Actions[0] != "delete" &&
 			!slices.ContainsFunc(m.changes, func(change Change) bool { return domains.CheckChangeRules(change.Change) != nil }) {
-			m.state, m.changes = stateDeferred, nil
+			m.deferChanges()
 		}
 	}
 }
@@ -258,7 +275,7 @@ func (r *pendingResource) buildFinalChange(write *Write) *resourceChange {
 	} else if r.hasEarlyDeletion {
 		final.Change.Actions, final.Change.Before = []string{"create"}, nil
 	}
-	if final.write, final.plannedUnknowns = write, r.planned.Change.AfterUnknown; write.Planned != nil {
+	if final.write = write; write.Planned != nil {
 		after := maps.Clone(write.Planned)
 		for name, value := range write.Config { // A provider can plan a configured value as unknown.
 			if after[name] == unknownValue && !isUnset(value) {
@@ -304,6 +321,9 @@ func (s *Step) mapFinalValues() (*Workspace, error) {
 	})
 	if err == nil && len(workspace.Changes) > 0 {
 		err = s.checkOtherCandidates()
+	}
+	if err == nil {
+		err = r.planned.wrapError(checkDisclosure(r.mapper))
 	}
 	if err != nil {
 		return nil, err

@@ -165,3 +165,11 @@ func (a *argumentPaths) addBody(path string, body hcl.Body) {
 		}
 	}
 }
+
+// isConfigured reports whether the block of the resource at address sets the top-level attribute name.
+func (p *Plan) isConfigured(address, name string) bool {
+	paths, _ := p.findArgumentPaths(address)
+	configured := p.findConfiguration(address)
+	return configured != nil && configured.Expressions[name] != nil ||
+		slices.ContainsFunc(slices.Concat(paths.expressions, paths.dynamicBlocks), func(path string) bool { return hasPathPrefix(path, name) })
+}

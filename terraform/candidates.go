@@ -110,7 +110,7 @@ func (m *resourceMapper) listCandidateNames(hidesSensitiveValues bool) []string 
 func (m *resourceMapper) listAddressNames(r *resourceChange, hidesSensitiveValues bool) []string {
 	names := []string{addressPrefix + shortenText(r.Address)}
 	if previous := r.PreviousAddress; previous != "" {
-		if block, keys, _ := strings.Cut(previous, "["); hidesSensitiveValues && (m.checkCopies("", keys) != nil || strings.Contains(keys, `"`) && m.findAnyCopy() != "") {
+		if block, _, _ := strings.Cut(previous, "["); hidesSensitiveValues && m.checkCopies("", listInstanceKeys(previous)) != nil {
 			previous = block + "[*"
 		}
 		names = append(names, addressPrefix+shortenText(previous))

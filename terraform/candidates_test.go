@@ -58,17 +58,14 @@ func TestEveryOrderOfAmbiguousWritesGivesTheSameChanges(t *testing.T) {
 	}
 }
 
-func TestWriteIsBlockedIfAnyCandidateDerivesFromASecret(t *testing.T) {
-	for _, names := range [][]string{{"cut", "plain"}, {"plain", "cut"}} {
-		source, resources := formatDeferredRules(names...)
-		for expression, isBlocked := range map[string]bool{"substr(sensitive(local.a), 0, 4)": true, "substr(local.a, 0, 4)": false} {
-			_, err := createApplication(t, source+"locals { cut = "+expression+" }", resources...).BeginWrite(newRuleWrite("sg-1"))
-			if isBlocked {
-				require.ErrorIs(t, err, terraform.ErrSensitiveValue)
-			} else {
-				require.NoError(t, err)
-			}
-		}
+func TestWriteIsBlockedIfAnyCandidateMarksItsValue(t *testing.T) {
+	source, resources := formatDeferredRules("first", "second")
+	for index := range resources {
+		marked := slices.Clone(resources)
+		marked[index] = strings.Replace(marked[index], unknownGroup, unknownGroup+`,"after_sensitive":{"description":true}`, 1)
+		application := createApplication(t, source, marked...)
+		require.Value(application.BeginWrite(newRuleWrite("sg-1"))).Finish(parseObject(`"description":"contract"`), true)
+		checkBlockedWrite(t, application, newRuleWrite("sg-contract"), "contains a value of")
 	}
 }
 

@@ -137,9 +137,6 @@ func addDeletionChange(m *resourceMapper) {
 		m.checkRegion(arn)
 		content := attributes{"created_before": m.plan.ReferenceTime.UTC().Format(time.RFC3339), "reason": m.formatReason()}
 		m.addChange("data.delete", arn, content, changeTraits{})
-		if err := m.checkOldValue("name", m.findOldValueOrigin()); err != nil {
-			m.changes, m.err = nil, cmp.Or(m.err, err)
-		}
 	}
 }
 

@@ -42,13 +42,15 @@ func (m *resourceMapper) describeResource(isUnmapped bool) (values []byte) {
 		Plan: m.plan.computeID(m.plan.digestKey), Restrictions: m.listRestrictions(), Affects: m.listAffectedNames(true),
 	}
 	m.setDigest(isUnmapped)
-	before, after := m.selectAttributes(isUnmapped)
+	oldValues, newValues := m.selectAttributes(isUnmapped)
 	oldSide, newSide := projection{resourceMapper: m, isOld: true}, projection{resourceMapper: m}
-	before, after = oldSide.projectBlock(before), newSide.projectNewValues(after)
+	before, after := oldSide.projectBlock(oldValues), newSide.projectNewValues(newValues)
 	oldSide.hideStateValues(before, m.before)
 	newSide.hideStateValues(after, m.after)
 	err := m.hideCopies(before, after)
 	m.err = cmp.Or(m.err, err)
+	m.addUnsetPaths("old", oldValues, before)
+	m.addUnsetPaths("new", newValues, after)
 	var isOldComplete, isNewComplete bool
 	m.description.Old, isOldComplete = m.fitAttributes(before)
 	m.description.New, isNewComplete = m.fitAttributes(after)

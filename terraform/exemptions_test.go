@@ -26,7 +26,7 @@ func formatUpdate(resourceType, before, after string) string {
 
 func checkExempt(t *testing.T, list *pb.ExemptionList, text string, isExpected bool) {
 	t.Helper()
-	plan := require.Value(terraform.ParsePlan(completePlan(text)))
+	plan := permitAll(require.Value(terraform.ParsePlan(completePlan(text))))
 	plan.Exemptions = list
 	changes, err := plan.ListChanges(nil)
 	if exempt := plan.ListExemptResources(); (len(exempt) == 1) != isExpected || (err == nil && len(changes) == 0) != isExpected {
@@ -89,7 +89,7 @@ func TestUnknownBlockIsUnsetOnlyIfTheSavedPlanHasNoDynamicBlock(t *testing.T) {
 	list := require.Value(pipeline.ReadExemptionsFile("../examples/terraform/exemptions.txtpb"))
 	checkExempt(t, list, text, false)
 	for source, expectedCount := range map[string]int{`vpc_id = "a"`: 1, `dynamic "timeouts" {}`: 1, `dynamic "route" {}`: 0, `dynamic "r\u006fute" {}`: 0} {
-		plan := require.Value(createSavedPlan(t, text, "resource \"aws_route_table\" \"a\" {\n"+source+"\n}").ReadPlan(t.Context()))
+		plan := permitAll(require.Value(createSavedPlan(t, text, "resource \"aws_route_table\" \"a\" {\n"+source+"\n}").ReadPlan(t.Context())))
 		plan.Exemptions = list
 		if count := len(plan.ListExemptResources()); count != expectedCount {
 			t.Errorf("%s gives %d exempt resources, expected %d", source, count, expectedCount)

@@ -2,6 +2,7 @@ package terraform_test
 
 import (
 	"bytes"
+	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/terraform"
+	"github.com/pilgrim-cloud/declog/terraform/disclosure"
 )
 
 type object = map[string]any
@@ -85,14 +87,24 @@ func addResourceBlocks(text string) []byte {
 	return completeConfiguration(text, func(resource gjson.Result) bool { return resource.Get("change.after").IsObject() })
 }
 
+// permitAll sets a disclosure file that permits everything, so that only marks keep a value out of the log.
+func permitAll(plan *terraform.Plan) *terraform.Plan {
+	return setDisclosure(plan, "[['*']]\n'*' = '*'")
+}
+
+func setDisclosure(plan *terraform.Plan, text string) *terraform.Plan {
+	plan.Disclosure = require.Value(disclosure.Parse("test", []byte(text)))
+	return plan
+}
+
 func parsePlan(text string) *terraform.Plan {
 	return markRefreshed(require.Value(terraform.ParsePlan(completePlan(text))))
 }
 
-// markRefreshed makes plan count as a result of SavedPlan.CreatePlan.
+// markRefreshed makes plan count as a result of SavedPlan.CreatePlan, and calls permitAll.
 func markRefreshed(plan *terraform.Plan) *terraform.Plan {
 	plan.IsRefreshed = true
-	return plan
+	return permitAll(plan)
 }
 
 // readSavedPlan takes the root module's source, and pairs of a path below tfconfig/ and its content.
@@ -116,5 +128,12 @@ func checkError(t *testing.T, plan *terraform.Plan, expected string) {
 	t.Helper()
 	if changes, err := plan.ListChanges(nil); err == nil || !strings.Contains(err.Error(), expected) {
 		t.Errorf("error is %v with the changes %q, expected %q", err, summarizeChanges(changes), expected)
+	}
+}
+
+func checkSensitiveError(t *testing.T, err error, isRefused bool, subject string) {
+	t.Helper()
+	if errors.Is(err, terraform.ErrSensitiveValue) != isRefused || err != nil && !isRefused {
+		t.Errorf("error is %v, expected isRefused=%t: %s", err, isRefused, subject)
 	}
 }

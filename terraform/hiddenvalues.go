@@ -19,7 +19,7 @@ var (
 
 // checkHiddenValues returns an error if the resource's new values cannot be decided now.
 func (m *resourceMapper) checkHiddenValues() error {
-	const advice = "remove the mark at its origin, or use nonsensitive() and list the origin in the root output " + publicOutput
+	const advice = "remove the mark at its origin, or use nonsensitive() and write the value in the disclosure file"
 	requested := maps.Clone(m.after)
 	if m.mapping.readEffects == nil { // Nobody can remove the mark of a value that the provider computes.
 		maps.DeleteFunc(requested, func(name string, _ any) bool { return !m.plan.mayConfigure(m.resource, name) })

@@ -30,7 +30,7 @@ func (m *resourceMapper) listKubernetesNames(hidesSensitiveValues bool) (names [
 	if r.Type == "kubernetes_manifest" {
 		metadataPath = "manifest.metadata."
 	}
-	if hidesSensitiveValues && m.mayHaveDerivedName(metadataPath) {
+	if hidesSensitiveValues && m.hasSensitivePrefix(metadataPath) {
 		return []string{bundle.AnyKubernetesObject}
 	}
 	for _, values := range []attributes{m.before, m.after} {
@@ -48,22 +48,14 @@ func (m *resourceMapper) listKubernetesNames(hidesSensitiveValues bool) (names [
 	return names
 }
 
-// mayHaveDerivedName reports whether the name or namespace below metadataPath can derive from a sensitive value without having its mark.
-func (m *resourceMapper) mayHaveDerivedName(metadataPath string) bool {
-	argument, _, _ := strings.Cut(metadataPath, ".")
-	maySetName := func(r sourceReference) bool {
-		return r.argument == argument && r.innerArgument != "annotations" && r.innerArgument != "labels"
-	}
-	hasFlag := func(flags any, name string) bool {
-		for segment := range strings.SplitSeq(metadataPath+name, ".") {
-			flags = selectMarks(flags, segment)
+// hasSensitivePrefix reports whether the plan marks generate_name below metadataPath, which begins the name.
+func (m *resourceMapper) hasSensitivePrefix(metadataPath string) bool {
+	return slices.ContainsFunc([]any{m.resource.Change.BeforeSensitive, m.resource.Change.AfterSensitive}, func(marks any) bool {
+		for segment := range strings.SplitSeq(metadataPath+"generate_name", ".") {
+			marks = selectMarks(marks, segment)
 		}
-		return flags == true
-	}
-	r := m.resource
-	wasUnknown := hasFlag(r.plannedUnknowns, "name") || hasFlag(r.plannedUnknowns, "namespace")
-	return hasFlag(r.Change.BeforeSensitive, "generate_name") || hasFlag(r.Change.AfterSensitive, "generate_name") ||
-		m.mayDeriveFromCopy(maySetName) || wasUnknown && m.checkFinalReferences(m.selectReferences(maySetName)) != nil
+		return marks == true
+	})
 }
 
 // readVisibleText returns the string at path, or "" if it is absent. isVisible is false if it is unknown or, with hidesSensitiveValues, sensitive.

@@ -10,6 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/terraform"
+	"github.com/pilgrim-cloud/declog/terraform/disclosure"
 )
 
 // V4-44. The ledger outdates the attestations that depend on an affected name.
@@ -45,54 +46,11 @@ func TestChangeOfAnotherProviderAffectsTheAttestedName(t *testing.T) {
 	}
 }
 
-func TestIdentifierThatDerivesFromAnUnmarkedCopyIsHidden(t *testing.T) {
-	const (
-		derived   = "strrev(data.aws_sqs_queue.b[0].arn)"
-		configMap = `"id":"shop/tcartnoc","metadata":[{"name":"tcartnoc","namespace":"shop"}]`
-		s3Object  = `"arn":"arn:aws:s3:::b/tcartnoc","key":"tcartnoc","content":"text"`
-	)
-	for _, test := range []struct {
-		resourceType, action, values, body string
-		isLogged                           bool
-	}{
-		{"kubernetes_config_map", "create", `"metadata":[{"name":"tcartnoc"}]`, "metadata { name = " + derived + " }", false},
-		{"kubernetes_config_map", "create", `"metadata":[{"name":"tcartnoc"}]`, "metadata { annotations = { a = " + derived + " } }", true},
-		{"kubernetes_config_map", "update", configMap, "metadata { generate_name = " + derived + " }", false},
-		{"kubernetes_manifest", "create", `"manifest":{"metadata":{"name":"tcartnoc"}}`, "manifest = { metadata = { name = " + derived + " } }", false},
-		{"aws_s3_object", "update", s3Object, "key = " + derived, false},
-		{"aws_s3_object", "update", s3Object, "content = " + derived, true},
-	} {
-		before := map[string]string{"update": test.values + `,"immutable":true`}[test.action]
-		resource := formatResource(test.resourceType+".a", test.action, before, test.values)
-		provider, _, _ := strings.Cut(test.resourceType, "_")
-		text := addMembers(formatResources(strings.Replace(resource, "hashicorp/aws", "hashicorp/"+provider, 1)), stateWithCopy)
-		changes := require.Value(readSavedPlan(t, text, fmt.Sprintf("resource %q \"a\" {\n%s\n}", test.resourceType, test.body)).ListChanges(nil))
-		if content := changes[0].GetContent(); strings.Contains(content, "tcartnoc") != test.isLogged {
-			t.Errorf("%+v: content is %s", test, content)
-		}
-	}
-}
-
 func TestKubernetesNameWithASensitivePrefixIsHidden(t *testing.T) {
 	change := mapLastChange(formatResources(formatResource("kubernetes_job.a", "delete", `"metadata":[{"generate_name":"q7x","name":"q7xk2m4p"}]`, "",
 		`"before_sensitive":{"metadata":[{"generate_name":true}]}`)))
 	if strings.Contains(change.GetContent(), "q7x") || !isRestricted(change, "kubernetes-object/default/q7xk2m4p") {
 		t.Errorf("content is %s, expected %s instead of the name", change.GetContent(), bundle.AnyKubernetesObject)
-	}
-}
-
-func TestFinalKubernetesNameIsHiddenIfItDerivesFromASensitiveValue(t *testing.T) {
-	text := formatResources(formatResource("kubernetes_job.a", "create", "", `"metadata":[{"namespace":"shop"}]`, `"after_unknown":{"metadata":[{"name":true}]}`))
-	for _, isSensitive := range []bool{false, true} {
-		plan := readSavedPlan(t, text, fmt.Sprintf(`variable "a" { sensitive = %t }
-			resource "kubernetes_job" "a" {
-				metadata { name = try("${var.a}${uuid()}") }
-			}`, isSensitive))
-		application := require.Value(terraform.CreateApplication(t.TempDir(), plan))
-		step := require.Value(application.BeginWrite(newWrite("kubernetes_job", "", `"metadata":[{"name":"contract","namespace":"shop"}]`)))
-		if content := step.Workspace.Changes[0].GetContent(); strings.Contains(content, "contract") == isSensitive {
-			t.Errorf("content is %s with isSensitive=%t", content, isSensitive)
-		}
 	}
 }
 
@@ -102,5 +60,19 @@ func TestRotationOfAKubernetesSecretAffectsOnlyThatObject(t *testing.T) {
 	change := mapLastChange(formatResources(strings.Replace(resource, "hashicorp/aws", "hashicorp/kubernetes", 1)))
 	if !isRestricted(change, "kubernetes-object/shop/login") || isRestricted(change, "bucket/invoices") {
 		t.Errorf("the change affects %s, expected only names of the Secret", getDescription(change, "affects"))
+	}
+}
+
+func TestFinalKubernetesNameNeedsALine(t *testing.T) {
+	text := formatResources(formatResource("kubernetes_job.a", "create", "", `"metadata":[{"namespace":"shop"}]`, `"after_unknown":{"metadata":[{"name":true}]}`))
+	plan := readSavedPlan(t, text, "resource \"kubernetes_job\" \"a\" {\nmetadata { name = try(\"${var.a}${uuid()}\") }\n}")
+	printed := disclosure.FormatLines(getMissingLines(t, setDisclosure(plan, "").CheckApplication()))
+	narrowed := strings.Replace(printed, "affects = '*'", "affects = 'kubernetes-object/*/job-*'", 1)
+	for name, isPermitted := range map[string]bool{"job-1": true, "contract": false} {
+		application := require.Value(terraform.CreateApplication(t.TempDir(), setDisclosure(plan, narrowed)))
+		_, err := application.BeginWrite(newWrite("kubernetes_job", "", `"metadata":[{"name":"`+name+`","namespace":"shop"}]`))
+		if lines := getMissingLines(t, err); lines == nil != isPermitted {
+			t.Errorf("the missing lines of the job %s are %+v", name, lines)
+		}
 	}
 }

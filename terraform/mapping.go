@@ -21,6 +21,7 @@ import (
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/terraform/disclosure"
 )
 
 // ActionUnmapped is the action of a change that stands for whatever a resource does outside the shipped domains.
@@ -108,16 +109,8 @@ type planMapper struct {
 	sensitiveValues []sensitiveValue
 	// getResourceValues caches listResourceValues.
 	getResourceValues func() []stateResource
-	// getUnmarkedCopies caches listUnmarkedCopies.
-	getUnmarkedCopies func() map[string]string
-	// getPresentSources caches listPresentSources.
-	getPresentSources func() map[string]bool
-	// getLoggedGraph caches buildLoggedGraph, and getStructureGraph buildStructureGraph.
-	getLoggedGraph, getStructureGraph func() referenceGraph
-	// getIdentifierArguments caches listIdentifierArguments.
-	getIdentifierArguments func() map[string]bool
-	// getLocationOrigins caches listLocationOrigins.
-	getLocationOrigins func() map[string]string
+	// getRemoteOutputs caches listRemoteOutputs.
+	getRemoteOutputs func() []sensitiveValue
 	// providers caches listProviderBlocks.
 	providers map[string]map[providerAddress]*providerBlock
 	// stateAccounts are those of all ARNs and caller identities in the state.
@@ -137,7 +130,8 @@ type planMapper struct {
 // ListChanges returns the distinct changes of the plan, in its order. The plan is safe to apply only if every one
 // is authorized. digestKey keys the digest that binds a change to the resource's values. It must be random
 // and stay out of the log, so that a reader cannot test guesses of a secret.
-// The error is ErrSavedPlanRequired, ErrUnknownValue or ErrSensitiveValue if the plan does not show what a decision needs.
+// The error is ErrSavedPlanRequired, ErrUnknownValue or ErrSensitiveValue if the plan does not show what a decision needs,
+// and a *disclosure.MissingLinesError if Disclosure does not permit all that the changes and exempt resources would log.
 func (p *Plan) ListChanges(digestKey []byte) ([]Change, error) {
 	mappers, err := p.mapResources(digestKey)
 	return collectChanges(mappers...), err
@@ -152,7 +146,7 @@ func (p *Plan) mapResources(digestKey []byte) ([]*resourceMapper, error) {
 	for _, mapper := range mappers {
 		if p.findExemption(mapper.resource) != nil {
 			mapper.state = stateExempt
-			if err := cmp.Or(mapper.checkInstanceKeys(), mapper.checkDerivedValues()); err != nil {
+			if err := mapper.checkInstanceKeys(); err != nil {
 				return nil, mapper.resource.wrapError(err)
 			}
 			continue
@@ -166,6 +160,11 @@ func (p *Plan) mapResources(digestKey []byte) ([]*resourceMapper, error) {
 		}
 	}
 	deferConflictingRules(mappers)
+	if !p.AllowsAnyAge {
+		if err := checkDisclosure(mappers...); err != nil {
+			return nil, err
+		}
+	}
 	return mappers, nil
 }
 
@@ -177,10 +176,8 @@ func (p *Plan) readResources(digestKey []byte) (mappers []*resourceMapper) {
 		providers: map[string]map[providerAddress]*providerBlock{}, resources: map[string]*resourceMapper{}, sensitiveDocument: p.findSensitiveDocument(),
 		sensitiveValues: p.listSensitiveValues(),
 	}
-	shared.getResourceValues, shared.getUnmarkedCopies = sync.OnceValue(p.listResourceValues), sync.OnceValue(shared.listUnmarkedCopies)
-	shared.getPresentSources, shared.getLoggedGraph = sync.OnceValue(shared.listPresentSources), sync.OnceValue(p.buildLoggedGraph)
-	shared.getIdentifierArguments, shared.getStructureGraph = sync.OnceValue(shared.listIdentifierArguments), sync.OnceValue(p.buildStructureGraph)
-	shared.getLocationOrigins = sync.OnceValue(func() map[string]string { return shared.listLocationOrigins(shared.getUnmarkedCopies()) })
+	shared.getResourceValues = sync.OnceValue(p.listResourceValues)
+	shared.getRemoteOutputs = sync.OnceValue(shared.listRemoteOutputs)
 	shared.observeAccounts()
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned, p.listEphemeralChanges()) {
 		if mapper := shared.readResource(&resource); resource.hasEffect() {
@@ -253,6 +250,10 @@ type resourceMapper struct {
 	description resourceDescription
 	changes     []Change
 	gaps        []string
+	// unsetPaths has the attributes that a description omits because they are not set, such as new.kms_key_id.
+	unsetPaths map[string]bool
+	// knownItems is set in stateDeferred.
+	knownItems []disclosure.Item
 	// hasLastingGap is set if a gap does not come from addPlanTimeGap.
 	hasLastingGap bool
 	err           error
@@ -262,7 +263,7 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 	m := &resourceMapper{
 		plan: p, resource: resource, providers: p.findProviderBlocks(resource.resourceIdentity, resource.Deposed),
 		before: resource.getOldValues(), after: resource.getNewValues(), unknownPaths: p.listConfiguredUnknowns(resource),
-		isUpdate: slices.Equal(resource.Change.Actions, []string{"update"}),
+		isUpdate: slices.Equal(resource.Change.Actions, []string{"update"}), unsetPaths: map[string]bool{},
 	}
 	for _, candidate := range resource.candidates {
 		m.providers = append(m.providers, p.findProviderBlocks(candidate.resourceIdentity, candidate.Deposed)...)
@@ -270,8 +271,7 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 	m.providers = slices.Compact(m.providers)
 	// Terraform can omit the mark of an unchanged value on the old side.
 	m.hasSensitiveOldValue = resource.findSensitivePath(m.before, resource.Change.BeforeSensitive) != "" ||
-		resource.findSensitivePath(m.before, resource.Change.AfterSensitive) != "" || resource.findSensitiveName() != "" || p.hasComputedCopy(resource) ||
-		m.hasDerivedIdentifier() || m.findOldValueOrigin() != ""
+		resource.findSensitivePath(m.before, resource.Change.AfterSensitive) != "" || resource.findSensitiveName() != ""
 	mapping, isFound := findResourceType(resource)
 	actions := strings.Join(resource.Change.Actions, ",")
 	switch {
@@ -321,7 +321,7 @@ func (m *resourceMapper) indexEffects(mapping resourceType, values attributes) (
 
 // mapResource sets m.changes. With ErrUnknownValue, they cover only the known values and must not be submitted.
 func (m *resourceMapper) mapResource() error {
-	err := cmp.Or(m.checkCode(), m.checkHiddenValues(), m.checkAdoption(), m.checkIgnoredChanges())
+	err := cmp.Or(m.checkCode(), m.checkHiddenValues(), m.checkAdoption())
 	if m.mapping.addChanges != nil {
 		if m.describeResource(false) != nil {
 			m.addGap("the values do not fit into a change")
@@ -340,7 +340,7 @@ func (m *resourceMapper) mapResource() error {
 	if len(m.gaps) > 0 {
 		m.addUnmappedChange()
 	}
-	return m.resource.wrapError(cmp.Or(err, m.err, m.checkDerivedValues(), m.checkFinalValues()))
+	return m.resource.wrapError(cmp.Or(err, m.err))
 }
 
 // wrapError adds the resource's address to err, which can be nil. It omits instance keys, which can hold a credential.

@@ -3,6 +3,7 @@
 package terraform_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/terraform"
+	"github.com/pilgrim-cloud/declog/terraform/disclosure"
 )
 
 // These are the parts of a generated configuration. SECRET stands for the value that differs between the two plans.
@@ -62,6 +64,11 @@ var unmarkedSinks = []struct{ resourceType, arguments, state string }{
 	{"aws_sns_topic", `name = [for key in [var.secret] : { k7qz-m9xw-vbt8 = "first", r4np-s2yj-hgl6 = "second" }[key]][0]`, ""},
 	{"aws_sns_topic", `name = can(regex("^k", var.secret)) ? "first" : "second"`, ""},
 	{"aws_sns_topic", `name = try(regex("^k", local.settings.secret), "second")`, ""},
+	{"aws_sns_topic", `name = templatefile("name.tpl", { names = { k7qz-m9xw-vbt8 = "first", r4np-s2yj-hgl6 = "second" } })`, ""},
+	{"aws_sns_topic", "name = \"a\"\n" + `kms_master_key_id = { k7qz-m9xw-vbt8 = "key", r4np-s2yj-hgl6 = null }[var.secret]`, ""},
+	{"aws_sns_topic", "name = \"a\"\n" + `kms_master_key_id = { k7qz-m9xw-vbt8 = null, r4np-s2yj-hgl6 = "key" }[var.secret]`, ""},
+	{"aws_sns_topic", `name = merge({ name = "first" }, startswith(var.secret, "k") ? one([]) : { name = nonsensitive("second") }).name`, ""},
+	{"aws_sns_topic", "name = \"a\"\n" + `for_each = { k7qz-m9xw-vbt8 = { first = 1 }, r4np-s2yj-hgl6 = { second = 1 } }[var.secret]`, ""},
 	{"aws_cloudwatch_log_group", "name = true ? null : \"a\"\nretention_in_days = 30", logGroupState},
 	{"aws_cloudwatch_log_group", "name = one([])\nretention_in_days = 30", logGroupState},
 }
@@ -86,7 +93,7 @@ func generateSecretFiles(resourceCount int) map[string]string {
 	}
 	const stateHead = `{"version":4,"terraform_version":"1.5.0","serial":1,"lineage":"a",`
 	return map[string]string{
-		"main.tf": source, "secret.txt": "SECRET", "terraform.tfvars": `secret = "SECRET"`, "terraform.tfstate": stateHead + `"resources":[` + strings.Join(instances, ",") + "]}",
+		"main.tf": source, "name.tpl": `${names[sensitive(file("secret.txt"))]}`, "secret.txt": "SECRET", "terraform.tfvars": `secret = "SECRET"`, "terraform.tfstate": stateHead + `"resources":[` + strings.Join(instances, ",") + "]}",
 		"core.tfstate": stateHead + `"outputs":{"secret":{"value":"SECRET","type":"string","sensitive":true}}}`,
 	}
 }
@@ -99,34 +106,43 @@ func createSingleChangePlans(t *testing.T, directory string) (plans []*terraform
 	members := map[string]string{"tfconfig/m-/main.tf": string(require.Value(os.ReadFile(filepath.Join(directory, "main.tf")))), "tfconfig/m-/provider.tf": providerConfiguration}
 	for _, change := range document["resource_changes"].([]any) {
 		document["resource_changes"] = []any{change}
-		plans = append(plans, require.Value(createArchive(t, string(require.Value(json.Marshal(document))), members).ReadPlan(t.Context())))
+		plans = append(plans, permitAll(require.Value(createArchive(t, string(require.Value(json.Marshal(document))), members).ReadPlan(t.Context()))))
 	}
 	return plans
 }
 
+// Each plan gets the disclosure file that the other one prints, as if the secret had changed after the review.
 func TestOpenTofuPlansThatDifferOnlyInASecretLogTheSameChanges(t *testing.T) {
 	t.Parallel()
 	const resourceCount = 66
 	files, referenceTime := generateSecretFiles(resourceCount), time.Now()
-	listLoggedTexts := func(secret string) (texts []string) {
+	createPlans := func(secret string) []*terraform.Plan {
 		directory := t.TempDir()
 		for name, content := range files {
 			require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(strings.ReplaceAll(content, "SECRET", secret)), 0o600))
 		}
-		for _, plan := range createSingleChangePlans(t, directory) {
-			plan.ReferenceTime = referenceTime
-			texts = append(texts, formatLoggedText(plan))
-		}
-		return texts
+		return createSingleChangePlans(t, directory)
 	}
-	first, second := listLoggedTexts("k7qz-m9xw-vbt8"), listLoggedTexts("r4np-s2yj-hgl6")
+	first, second := createPlans("k7qz-m9xw-vbt8"), createPlans("r4np-s2yj-hgl6")
 	submittedCount := 0
 	for index := range resourceCount + len(unmarkedSinks) {
-		if !strings.HasPrefix(first[index], "<nil>") && !strings.HasPrefix(second[index], "<nil>") { // After an error, nothing is logged.
-			continue
+		first[index].ReferenceTime, second[index].ReferenceTime = referenceTime, referenceTime
+		isSubmitted := true
+		for _, plans := range [][2]*terraform.Plan{{first[index], second[index]}, {second[index], first[index]}} {
+			var file string
+			_, err := setDisclosure(plans[0], "").ListChanges(nil)
+			if missing, isMissing := errors.AsType[*disclosure.MissingLinesError](err); isMissing {
+				file = disclosure.FormatLines(missing.Lines)
+			}
+			reviewed, changed := formatLoggedText(setDisclosure(plans[0], file)), formatLoggedText(setDisclosure(plans[1], file))
+			if !strings.HasPrefix(changed, "<nil>") { // After an error, nothing is logged.
+				isSubmitted = false
+			} else if changed != reviewed {
+				t.Errorf("the log depends on the secret:\n%s\n%s", reviewed, changed)
+			}
 		}
-		if submittedCount++; first[index] != second[index] {
-			t.Errorf("the log depends on the secret:\n%s\n%s", first[index], second[index])
+		if isSubmitted {
+			submittedCount++
 		}
 	}
 	if submittedCount < resourceCount/4 {

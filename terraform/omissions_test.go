@@ -71,7 +71,7 @@ func TestJSONThatCanOmitCodeRequiresTheSavedPlan(t *testing.T) {
 		"removed block":             addConfiguration(formatResources(formatResource("aws_security_group_rule.a", "delete", formatIngress("10.0.0.0/8", 22, 22), "")), "", ""),
 		"ephemeral resources":       addMembers(rule, `"terraform_version":"1.10.0","complete":true,"applyable":true`),
 	} {
-		_, err := require.Value(terraform.ParsePlan(strings.NewReader(text))).ListChanges(nil)
+		_, err := permitAll(require.Value(terraform.ParsePlan(strings.NewReader(text)))).ListChanges(nil)
 		if !errors.Is(err, terraform.ErrSavedPlanRequired) || !strings.Contains(err.Error(), cause) {
 			t.Errorf("error is %v, expected ErrSavedPlanRequired because of %s", err, cause)
 		}

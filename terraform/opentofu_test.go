@@ -19,6 +19,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/terraform"
+	"github.com/pilgrim-cloud/declog/terraform/disclosure"
 )
 
 var updateExample = flag.Bool("update", false, "rewrite examples/terraform/plan.json")
@@ -85,6 +86,7 @@ func TestOpenTofuReproducesExamplePlan(t *testing.T) {
 	require.NoError(t, err)
 	summarizeAtPlanTime := func(text []byte) []string {
 		parsed := markRefreshed(require.Value(terraform.ParsePlan(bytes.NewReader(text))))
+		parsed.Disclosure = require.Value(disclosure.ReadFile(filepath.Join(filepath.Dir(examplePath), disclosure.DefaultName)))
 		parsed.ReferenceTime = gjson.GetBytes(text, "timestamp").Time()
 		return summarizeChanges(require.Value(parsed.ListChanges(nil)))
 	}

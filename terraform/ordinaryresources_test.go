@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/secrets"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
@@ -59,29 +58,6 @@ func TestSensitivePasswordInABlockHidesNoOtherConstant(t *testing.T) {
 	}
 }
 
-// V4-36.
-func TestPublicMemberOfAModuleVariableDoesNotDeriveFromItsSecrets(t *testing.T) {
-	text := addMembers(strings.Replace(formatCreation("aws_sns_topic", `"name":"alerts"`, ""), `"aws_sns_topic.a"`, `"module.m.aws_sns_topic.a"`, 1), stateWithCopy)
-	for member, isRefused := range map[string]bool{".name": false, ".other": true, "[var.key]": true} {
-		_, err := readSavedPlan(t, text, `module "m" { settings = { name = "alerts", other = data.aws_sqs_queue.b[0].arn } }`,
-			"m-m/main.tf", `resource "aws_sns_topic" "a" { name = var.settings`+member+" }").ListChanges(nil)
-		checkSensitiveError(t, err, isRefused, member)
-	}
-}
-
-// V4-55.
-func TestIDThatRepeatsAPublicArgumentIsNoWildcard(t *testing.T) {
-	for id, isWildcard := range map[string]bool{"reporting": false, "c2VjcmV0": true} {
-		user := `"id":"` + id + `","name":"reporting","password":"k7qz2m9xw4vb"`
-		text := formatResources(formatResource("postgresql_role.a", "update", user, user+`,"login":true`, `"before_sensitive":{"password":true},"after_sensitive":{"password":true}`))
-		text = addConfiguration(strings.Replace(text, "hashicorp/aws", "example/postgresql", 1), "", `{"address":"postgresql_role.a"}`)
-		plan := readSavedPlan(t, text, "resource \"postgresql_role\" \"a\" {\nname = \"r${var.name}\"\npassword = var.password\n}")
-		if change := require.Value(plan.ListChanges(nil))[0]; isRestricted(change, "bucket/invoices") != isWildcard || !isRestricted(change, id) {
-			t.Errorf("the role with the ID %s affects %s", id, getDescription(change, "affects"))
-		}
-	}
-}
-
 // V5-87.
 func TestIDThatIsACredentialIsADigest(t *testing.T) {
 	const key = `"user":"deploy","id":"AKIA` + `Q3EGRZ7W2MXB5TKD"`
@@ -111,30 +87,6 @@ func TestNullVariableIsNoUnknownValue(t *testing.T) {
 		if errors.Is(err, terraform.ErrUnknownValue) != test.isUnknown {
 			t.Errorf("%+v gives the error %v", test, err)
 		}
-	}
-}
-
-// V4-36.
-func TestPublicMemberOfALocalValueDoesNotDeriveFromItsSecrets(t *testing.T) {
-	text := formatCopyPlan("aws_sns_topic", "create", "", `"name":"alerts"`, stateWithCopy)
-	for _, test := range []struct {
-		value, reference string
-		isRefused        bool
-	}{
-		{`{ name = "alerts", other = COPY }`, ".name", false},
-		{`{ name = "alerts", other = COPY }`, ".other", true},
-		{`{ name = "alerts", other = COPY }`, "[var.key]", true},
-		{`{ name = "alerts", other = { name = COPY } }`, ".other.name", true},
-		{`{ name = "alerts", (other) = COPY }`, ".name", true},
-		{`{ name = "alerts", "name" = COPY }`, ".name", true},
-		{`merge({ name = "alerts" }, { other = COPY })`, ".name", true},
-		{`{ name = local.rest.other }`, ".name", true},
-		{"{ cle\u0301 = COPY }", ".cl\u00e9", true},
-		{"{ cl\u00e9 = COPY }", ".cle\u0301", true},
-	} {
-		source := "locals {\nrest = { other = COPY }\nsettings = " + test.value + "\n}\n" + `resource "aws_sns_topic" "a" { name = local.settings` + test.reference + " }"
-		_, err := readSavedPlan(t, text, strings.ReplaceAll(source, "COPY", "data.aws_sqs_queue.b[0].arn")).ListChanges(nil)
-		checkSensitiveError(t, err, test.isRefused, fmt.Sprintf("%+v", test))
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/terraform/disclosure"
 )
 
 const maxPlanBytes = 512 << 20
@@ -28,7 +29,8 @@ type Plan struct {
 	// ReferenceTime starts each grant, and is the time until which a deletion needs a backup. ParsePlan sets it from the
 	// local clock, never from the plan, and OpenWorkspace to the time at which the workspace first read the plan.
 	ReferenceTime time.Time
-	// AllowsAnyAge makes OpenWorkspace accept an outdated ReferenceTime, and any environment. Set it only to record a result, never to submit or gate.
+	// AllowsAnyAge makes OpenWorkspace accept an outdated ReferenceTime, any environment, and a Disclosure that lacks lines.
+	// Set it only to record a result, never to submit or gate.
 	AllowsAnyAge bool
 	// IsRefreshed asserts that the planning command has read every resource and data source, and that its environment hid no tag.
 	// SavedPlan.CreatePlan sets it. CreateWorkspace records it, and OpenWorkspace restores it.
@@ -37,6 +39,8 @@ type Plan struct {
 	Account string
 	// Exemptions, if set, cover changes that ListChanges leaves out. A gate must verify that they are in force.
 	Exemptions *pb.ExemptionList
+	// Disclosure lists what the changes and the exempt resources may put into the log. If it is nil, they may put nothing.
+	Disclosure *disclosure.File
 
 	document planDocument
 	// plannedChanges is document.ResourceChanges without the final values of an Application.
@@ -47,10 +51,6 @@ type Plan struct {
 	hasRootModule bool
 	// configuredResources is indexed by the address without instance keys.
 	configuredResources map[string]*resourceConfiguration
-	// stateDependencies has the member depends_on of each address in the prior state.
-	stateDependencies map[string][]string
-	// previousSources has the data sources, without instance keys, that had an instance before the refresh. It is nil without an unencrypted saved plan.
-	previousSources map[string]bool
 	// sources are the configuration files. They are nil without an unencrypted saved plan.
 	sources      []string
 	declarations declarations
@@ -108,8 +108,6 @@ type resourceChange struct {
 	Change          valueChange `json:"change"`
 	// write is nil until the plan's application has given the change its final values.
 	write *Write
-	// plannedUnknowns keeps Change.AfterUnknown of the saved plan once write is set.
-	plannedUnknowns any
 	// candidates are the planned resources to which write can belong, if there are several.
 	candidates []*resourceChange
 	// writeKey is set with candidates, and differs for each write. It has all final values, also secret ones, and numbers the writes with equal ones.
@@ -220,8 +218,6 @@ func parsePlan(source io.Reader, isFromSavedPlan bool) (*Plan, error) {
 	plan.configuredResources = map[string]*resourceConfiguration{}
 	document.Configuration.RootModule.indexResources("", plan.configuredResources)
 	plan.collectUnplanned(priorResources)
-	plan.stateDependencies = map[string][]string{}
-	plan.indexDependencies(gjson.GetBytes(text, "prior_state.values.root_module"))
 	if err := plan.computeDigest(text); err != nil {
 		return nil, err
 	}

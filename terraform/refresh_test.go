@@ -23,7 +23,7 @@ func TestChangeThatDependsOnExistingTagsCommitsOnlyInARefreshedPlan(t *testing.T
 		formatResource("aws_iam_group_policy.a", "create", "", formatPrincipalPolicy("group", "ci")):                "committed",
 		formatResource("aws_security_group.a", "create", "", `"vpc_id":"vpc-1","ingress":[{`+rule+`}]`):             "committed",
 	} {
-		plan := require.Value(createSavedPlan(t, formatResources(resource), "").ReadPlan(t.Context()))
+		plan := permitAll(require.Value(createSavedPlan(t, formatResources(resource), "").ReadPlan(t.Context())))
 		if actual := predictPlanOutcome(plan); actual != expected {
 			t.Errorf("%s is %s, expected %s", resource, actual, expected)
 		}
@@ -46,14 +46,14 @@ func createPlanner(t *testing.T) terraform.SavedPlan {
 func TestWorkspaceRecordsTheRefreshOfOnePlan(t *testing.T) {
 	saved, directory := createPlanner(t), t.TempDir()
 	var output strings.Builder
-	require.Value(terraform.CreateWorkspace(directory, require.Value(saved.CreatePlan(t.Context(), []string{"-var=a=b c", "-destroy"}, &output))))
+	require.Value(terraform.CreateWorkspace(directory, permitAll(require.Value(saved.CreatePlan(t.Context(), []string{"-var=a=b c", "-destroy"}, &output)))))
 	if expected := "plan -input=false -var=a=b c -destroy -refresh=true -out=" + saved.Path + "\n"; output.String() != expected {
 		t.Errorf("arguments are %q, expected %q", output.String(), expected)
 	}
-	if changes := require.Value(terraform.OpenWorkspace(directory, require.Value(saved.ReadPlan(t.Context())))).Changes; hasEscalation(changes) {
+	if changes := require.Value(terraform.OpenWorkspace(directory, permitAll(require.Value(saved.ReadPlan(t.Context()))))).Changes; hasEscalation(changes) {
 		t.Errorf("the created plan has the changes %q, expected no escalation", summarizeChanges(changes))
 	}
-	other := require.Value(createSavedPlan(t, formatTaggedRule(`"tags_all":{}`), "# other").ReadPlan(t.Context()))
+	other := permitAll(require.Value(createSavedPlan(t, formatTaggedRule(`"tags_all":{}`), "# other").ReadPlan(t.Context())))
 	if changes := require.Value(terraform.CreateWorkspace(directory, other)).Changes; !hasEscalation(changes) {
 		t.Errorf("another plan in the same workspace has the changes %q, expected an escalation", summarizeChanges(changes))
 	}
@@ -73,7 +73,7 @@ func TestPlanIsNotCreatedWithAnIncompleteRefresh(t *testing.T) {
 	}
 	_, err := os.Stat(saved.Path)
 	require.ErrorIs(t, err, os.ErrNotExist)
-	require.Value(saved.CreatePlan(t.Context(), nil, io.Discard))
+	permitAll(require.Value(saved.CreatePlan(t.Context(), nil, io.Discard)))
 	saved.Command[2] = strings.Replace(saved.Command[2], "cp ", "true ", 1)
 	_, err = saved.CreatePlan(t.Context(), nil, io.Discard)
 	require.ErrorIs(t, err, os.ErrNotExist)

@@ -189,7 +189,7 @@ func TestUpdateThatOnlyBeginsOrEndsAChangeFreezeEscalates(t *testing.T) {
 	for _, name := range []string{"tags", "tags_all"} {
 		for _, tags := range [][2]string{{frozen, `{}`}, {frozen, `{"Status":"open"}`}, {`{}`, frozen}} {
 			prefix := `"id":"sg-1","` + name + `":`
-			changes, err := require.Value(terraform.ParsePlan(completePlan(formatResources(formatResource("aws_security_group.a", "update", prefix+tags[0], prefix+tags[1]))))).ListChanges(nil)
+			changes, err := permitAll(require.Value(terraform.ParsePlan(completePlan(formatResources(formatResource("aws_security_group.a", "update", prefix+tags[0], prefix+tags[1])))))).ListChanges(nil)
 			if err != nil || len(changes) != 1 || !strings.Contains(strings.Join(changes[0].Gaps, "\n"), "a change freeze") {
 				t.Errorf("changes for %s %s are %q with error %v, expected only an escalation that names the freeze", name, tags, summarizeChanges(changes), err)
 			}

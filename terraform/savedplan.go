@@ -163,7 +163,7 @@ func (p *Plan) bindSavedPlan(content []byte) error {
 	for _, file := range archive.File {
 		isSource := strings.HasPrefix(file.Name, sourceDirectory)
 		switch {
-		case !isSource && file.Name != planMember && file.Name != stateMember && file.Name != previousStateMember:
+		case !isSource && file.Name != planMember && file.Name != stateMember:
 			continue
 		case isSource && file.UncompressedSize64 > remainingBytes:
 			return fmt.Errorf("the configuration exceeds the limit of %d bytes", maxSourceBytes)
@@ -179,8 +179,6 @@ func (p *Plan) bindSavedPlan(content []byte) error {
 			p.declarations.parseFile(file.Name, text)
 		case file.Name == planMember:
 			p.readChangeProviders(text)
-		case file.Name == previousStateMember:
-			p.readPreviousSources(text)
 		default:
 			p.readCallerProviders(text)
 		}

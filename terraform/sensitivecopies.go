@@ -16,11 +16,12 @@ import (
 // This file finds such copies by comparing values. It follows no reference.
 
 const (
-	// publicOutput is the root output that lists the values, and the origins of values, that may enter the log.
+	// publicOutput is the root output that lists the marked values, and the origins of marked values, that are no secrets.
 	publicOutput = "declog_public"
 	// sensitiveCallOrigin is the origin of the arguments of the function sensitive.
 	sensitiveCallOrigin = "sensitive()"
-	// A value below minSensitiveBytes is compared only within its resource, and one below minSubstringBytes matches only whole words: both occur by chance.
+	// Short values occur by chance. One below minSensitiveBytes matches only a whole text that is no number, and one below
+	// minSubstringBytes only whole words.
 	minSensitiveBytes, minSubstringBytes = 4, 8
 )
 
@@ -32,7 +33,10 @@ type sensitiveValue struct {
 
 // isCopiedIn is isContainedIn for the text of any resource.
 func (v sensitiveValue) isCopiedIn(text string) bool {
-	return len(v.text) >= minSensitiveBytes && v.isContainedIn(text)
+	if len(v.text) < minSensitiveBytes {
+		return text == v.text && !isNumeral(text)
+	}
+	return v.isContainedIn(text)
 }
 
 // isContainedIn takes a text in lower case.
@@ -101,6 +105,9 @@ func (s sensitiveValueSet) addResource(r resourceIdentity, values attributes, ma
 		addAttribute = s.addValue
 	}
 	for name, value := range values {
+		if r.Type == "aws_iam_policy_document" {
+			value = omitConditionNames(value)
+		}
 		// The provider marks the value of every parameter, also of one that AWS stores in clear text.
 		if r.Type != "aws_ssm_parameter" || name != "value" || values["type"] != "String" && values["type"] != "StringList" {
 			addAttribute(joinAddress(r.Address, name), value, selectMarks(marks, name))
@@ -109,6 +116,24 @@ func (s sensitiveValueSet) addResource(r resourceIdentity, values attributes, ma
 	if r.Type == "aws_arn" { // This data source splits its argument.
 		s.addValue(joinAddress(r.Address, "arn"), values["resource"], selectMarks(marks, "arn"))
 	}
+}
+
+// omitConditionNames returns a copy of a policy document's statements without the operators and the plain keys of their
+// conditions. One sensitive operand marks the whole set of conditions, and so also names such as sts:ExternalId.
+func omitConditionNames(value any) any {
+	switch value := value.(type) {
+	case []any:
+		return convertElements(value, omitConditionNames)
+	case attributes:
+		result := attributes{}
+		for name, member := range value {
+			if name != "test" && (name != "variable" || strings.ContainsAny(fmt.Sprint(member), "/.")) {
+				result[name] = omitConditionNames(member)
+			}
+		}
+		return result
+	}
+	return value
 }
 
 // addModule adds the sensitive variables of the module at address and of its descendants. getInput returns nil for a value that the plan lacks.
@@ -152,11 +177,15 @@ func (p *Plan) listSensitiveValues() []sensitiveValue {
 	for _, r := range p.listResourceValues() {
 		set.addResource(r.resourceIdentity, r.Values, r.SensitiveValues)
 	}
-	publicTexts := p.listPublicTexts()
-	maps.DeleteFunc(set, func(v sensitiveValue, _ bool) bool {
+	return set.listValues(p.listPublicTexts())
+}
+
+// listValues returns the values, sorted by their origin, of which publicTexts has neither the text nor the origin.
+func (s sensitiveValueSet) listValues(publicTexts []string) []sensitiveValue {
+	values := slices.SortedFunc(maps.Keys(s), func(a, b sensitiveValue) int { return cmp.Compare(a.origin, b.origin) })
+	return slices.DeleteFunc(values, func(v sensitiveValue) bool {
 		return v.text == "" || slices.Contains(publicTexts, v.text) || slices.Contains(publicTexts, strings.ToLower(v.origin))
 	})
-	return slices.SortedFunc(maps.Keys(set), func(a, b sensitiveValue) int { return cmp.Compare(a.origin, b.origin) })
 }
 
 // listResourceValues returns the resources of the state, and both sides of each change.
@@ -178,37 +207,57 @@ func (p *Plan) listPublicTexts() []string {
 	return listMarkedTexts(public.After, true)
 }
 
-// listConditionKeys returns the member names in a projection that contain free text, as aws:PrincipalTag/NAME does.
-func listConditionKeys(value any) (keys []any) {
+// listPolicyKeys returns the member names in a projection that are free text, such as the keys of a policy's conditions.
+func listPolicyKeys(value any, isInPolicy bool) (keys []any) {
 	switch value := value.(type) {
 	case attributes:
+		isInPolicy = isInPolicy || value["Statement"] != nil
 		for name, member := range value {
-			if keys = append(keys, listConditionKeys(member)...); strings.ContainsAny(name, "/.") {
+			keys = append(keys, listPolicyKeys(member, isInPolicy)...)
+			if isInPolicy && !listedPolicyMembers[name] && name != "Condition" && name != "Id" && name != "Sid" {
 				keys = append(keys, name)
 			}
 		}
 	case []any:
 		for _, element := range value {
-			keys = append(keys, listConditionKeys(element)...)
+			keys = append(keys, listPolicyKeys(element, isInPolicy)...)
 		}
 	}
 	return keys
 }
 
-// checkCopies returns ErrSensitiveValue if a string or number in value contains a sensitive value. subject names value in the error.
-func (m *resourceMapper) checkCopies(subject string, value any) error {
-	var origins []string
-	texts := slices.DeleteFunc(listMarkedTexts([]any{value, listConditionKeys(value)}, len(m.plan.sensitiveValues) > 0), hiddenText().MatchString)
+// listCopyOrigins returns the origins of the sensitive values that a string or number in value contains.
+func (m *resourceMapper) listCopyOrigins(value any) (origins []string) {
+	texts := listMarkedTexts([]any{value, listPolicyKeys(value, false)}, len(m.plan.sensitiveValues) > 0)
+	texts = slices.DeleteFunc(texts, hiddenText().MatchString)
 	for _, sensitive := range m.plan.sensitiveValues {
-		if slices.ContainsFunc(texts, sensitive.isCopiedIn) && !m.plan.hasListedConstant(m.resource.Address, sensitive) {
+		isCopied := slices.ContainsFunc(texts, sensitive.isCopiedIn)
+		if isCopied && !m.plan.hasListedConstant(m.resource.Address, sensitive) && !m.isDisclosed(sensitive) {
 			origins = append(origins, sensitive.origin)
 		}
 	}
+	return slices.Compact(origins)
+}
+
+// checkCopies returns ErrSensitiveValue if listCopyOrigins finds a copy. subject names value in the error.
+func (m *resourceMapper) checkCopies(subject string, value any) error {
+	origins := m.listCopyOrigins(value)
 	if len(origins) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%s contains a value of %s, which is %w; if it is no secret, list the value or its origins in the root output %s",
-		subject, strings.Join(slices.Compact(origins), " and "), ErrSensitiveValue, publicOutput)
+	return fmt.Errorf("%s contains a value of %s, which is %w; if it is no secret, write it in a line of the disclosure "+
+		"file for this resource, or list its origins in the root output %s",
+		subject, strings.Join(origins, " and "), ErrSensitiveValue, publicOutput)
+}
+
+// isDisclosed reports whether the disclosure file spells out the value for the resource. No command prints such a line,
+// so its author has decided that the value is public. A wildcard never has that effect.
+func (m *resourceMapper) isDisclosed(sensitive sensitiveValue) bool {
+	return !slices.ContainsFunc(m.resource.listAddresses(), func(address string) bool {
+		return !m.plan.Disclosure.SelectAddress(address).ContainsText(func(text string) bool {
+			return sensitive.isCopiedIn(strings.ToLower(text))
+		})
+	})
 }
 
 // hasListedConstant reports whether the resource's block spells out the value in a listed attribute, which is then no copy.
@@ -232,8 +281,15 @@ func containsListedConstant(expressions attributes, sensitive sensitiveValue) bo
 }
 
 func (m *resourceMapper) checkInstanceKeys() error {
-	keys := instanceKey().FindAllString(fmt.Sprint(m.resource.listAddresses(), m.gaps), -1)
-	return cmp.Or(m.checkCopies("an instance key", strings.Join(keys, " ")), m.checkOldInstanceKeys())
+	return m.checkCopies("an instance key", listInstanceKeys(fmt.Sprint(m.resource.listAddresses(), m.gaps)))
+}
+
+// listInstanceKeys returns each instance key in text, with and without the escapes that an address has.
+func listInstanceKeys(text string) (keys []any) {
+	for _, key := range instanceKey().FindAllString(text, -1) {
+		keys = append(keys, key, gjson.Parse(strings.Trim(key, "[]")).Value())
+	}
+	return keys
 }
 
 // hideCopies replaces each attribute of the projections that contains a sensitive value with its digest.

@@ -27,7 +27,6 @@ type declarations struct {
 	resources map[string]*argumentPaths
 	// sensitiveConstants are the constant arguments of the function sensitive.
 	sensitiveConstants []any
-	references         referenceGraph
 }
 
 // blockKey has a name such as variable.a, module.a, output.a or local.a.
@@ -67,12 +66,8 @@ func (d *declarations) parseFile(name string, text []byte) {
 		return
 	}
 	d.sensitiveConstants = append(d.sensitiveConstants, listSensitiveConstants(file.Body)...)
-	if d.references == nil {
-		d.references = referenceGraph{}
-	}
 	for _, block := range d.readBody(file.Body, map[string]int{"provider": 1, "variable": 1, "ephemeral": 2, "resource": 2, "data": 2, "module": 1, "output": 1, "locals": 0}).Blocks {
 		key := blockKey{module, strings.Join(append([]string{block.Type}, block.Labels...), ".")}
-		d.references.addBlock(module, block)
 		switch block.Type {
 		case "provider":
 			d.providers = append(d.providers, d.readProvider(module, block))

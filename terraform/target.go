@@ -49,9 +49,6 @@ func (r resourceIdentity) getModuleInstance() string {
 	return strings.TrimSuffix(moduleInstance().FindString(r.Address), ".")
 }
 
-// trimModules returns address without the modules that contain its block. A module can have a name such as data or ephemeral.
-func trimModules(address string) string { return address[len(moduleInstance().FindString(address)):] }
-
 // findConfiguration returns nil for a resource that the configuration no longer has.
 func (p *Plan) findConfiguration(address string) *resourceConfiguration {
 	return p.configuredResources[instanceKey().ReplaceAllString(address, "")]
@@ -135,6 +132,7 @@ func (m *resourceMapper) checkAccount() {
 	}
 	switch foreign := slices.DeleteFunc(observed, func(other string) bool { return other == account }); {
 	case account != "" && len(foreign) > 0:
+		m.err = cmp.Or(m.err, m.checkCopies("the account of its state", foreign[0]))
 		m.addGap("the state belongs to account %s, not to the target account", foreign[0])
 	case account != "":
 	case !p.hasDeclarations():

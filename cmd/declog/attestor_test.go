@@ -26,6 +26,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/terraform"
+	"github.com/pilgrim-cloud/declog/terraform/disclosure"
 )
 
 const exitCommitted, exitFailed, exitRefused, exitEscalated, exitApproved = 0, 1, 3, 4, 6
@@ -260,6 +261,7 @@ func (p *collectingProposer) claimTerraformCreation(resourceType, values string)
 	planPath := filepath.Join(p.directory, resourceType+".json")
 	require.NoError(p.t, os.WriteFile(planPath, fmt.Appendf(nil, `{"format_version": "1.2", "configuration": {"root_module": {"resources": [{%s}]}},
 		"planned_values": {"root_module": {"resources": [{%[1]s, "values": %s}]}}, "resource_changes": [{%[1]s, "change": {"actions": ["create"], "after": %s}}]}`, identity, values), 0o600))
+	writeWideDisclosure(p.t, p.directory)
 	p.runCommand(exitEscalated, "", "submit", "--terraform-plan="+planPath)
 	receipt := require.Value(os.ReadFile(require.Value(filepath.Glob(filepath.Join(p.directory, resourceType+".declog/*/certificate.json")))[0]))
 	arguments := []string{"escalations", "resolve", gjson.GetBytes(receipt, "@dig:index|0").String(), "--approve", "--reason=reviewed"}
@@ -302,6 +304,7 @@ func TestPlanCollectsEvidenceAgainForEachRun(t *testing.T) {
 	planPath := require.Value(filepath.Abs("../../examples/terraform/plan.json"))
 	plan, parsed := "--terraform-plan="+planPath, require.Value(terraform.ReadPlanFile(planPath))
 	parsed.IsRefreshed = true
+	parsed.Disclosure = require.Value(disclosure.ReadFile(filepath.Join(filepath.Dir(planPath), disclosure.DefaultName)))
 	require.Value(terraform.CreateWorkspace(filepath.Join(p.directory, "workspace"), parsed))
 	p.runCommand(exitCommitted, "", "submit", plan, "--workspace=workspace", "--collect")
 	p.runCommand(exitCommitted, "", "gate", plan, "--workspace=workspace", "--allow-simulation")

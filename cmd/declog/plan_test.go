@@ -11,6 +11,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/terraform/disclosure"
 )
 
 // planCase is a file in testdata/plans, edited by pairs of old and new text.
@@ -128,4 +129,9 @@ func TestPlansGiveExpectedExitCodes(t *testing.T) {
 		}
 	}
 	testscript.Run(t, testscript.Params{Dir: directory, Cmds: scriptCommands, RequireExplicitExec: true, Setup: startErrorFreeCluster(t)})
+}
+
+// writeWideDisclosure writes a disclosure file that permits everything, for tests of something else.
+func writeWideDisclosure(t *testing.T, directory string) {
+	require.NoError(t, os.WriteFile(filepath.Join(directory, disclosure.DefaultName), []byte("[['*']]\n'*' = '*'\n"), 0o600))
 }

@@ -94,6 +94,7 @@ func startErrorFreeCluster(t *testing.T) func(*testscript.Env) error {
 		}
 		env.Setenv("PLAN", planPath)
 		env.Setenv("ENDPOINT", cluster.Client.GetEndpoints()[0])
+		writeWideDisclosure(t, env.WorkDir)
 		return os.CopyFS(filepath.Join(env.WorkDir, "examples"), os.DirFS(filepath.Join(deployment.Directory, "examples")))
 	}
 }

@@ -52,3 +52,8 @@ A model that tested V5-421 disputed this argument for the selected name: its sec
 - With only sensitive variables, an update of the tags of an unrelated resource affected a wildcard instead of its ARN. By the same rule, each deletion of a data store or a `for_each` instance beside a password variable is an error.
 
 Both were dropped, because the ordinary deletion beside a secret no longer passes. The gate refuses to create a selected name, so the leak needs an object that was created without it.
+
+## Closed in release 0.6
+
+The [disclosure file](../decisions/terraform-disclosure-file.md) has replaced the analysis of origins. An old name needs a line with that name, whatever its origin (`TestTextFromAnUnmarkedSecretIsNotLoggedWithoutItsLine`).
+The code and the other tests that are named above were deleted.

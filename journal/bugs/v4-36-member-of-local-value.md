@@ -16,3 +16,8 @@ The same now holds for an object that a module call passes to a variable (`TestP
 The expected failure is `TestPublicValueThatEqualsASecretIsLogged`.
 
 **A regression.** A second tester declared the secret member in Unicode form D and referred to it in form C. OpenTofu takes both for one name, and the comparison of bytes did not, so the secret was logged. Both names are now normalized.
+
+## Closed in release 0.6
+
+A value is no copy if a line of the [disclosure file](../decisions/terraform-disclosure-file.md) spells it out for that resource. The author must write that line, because no command prints a value that can be the secret (`TestCopyIsLoggedOnlyIfALineOfItsResourceSpellsItOut`). Members of local values and variables are no longer traced.
+The code and the other tests that are named above were deleted.

@@ -15,3 +15,5 @@ A later update still logs an imported ID that is none of these names, or the nam
 **Cost.** Beside such a copy, these changes affect a wildcard until `declog_public` lists the resource.
 
 **That remainder is fixed** with [V5-204](v5-204-kept-name-logs-secret.md), which replaced the list of suspicious names by a rule for explained ones.
+
+Release 0.6 has deleted the analysis that this fix extended, with its tests. The [disclosure file](../decisions/terraform-disclosure-file.md) covers the case (`TestTextFromAnUnmarkedSecretIsNotLoggedWithoutItsLine`).

@@ -18,3 +18,5 @@ An AWS ID or ARN must end with such a value, or with a name that the provider ha
 Excluding null variables would have missed an empty string, a conditional and `try`. In an update, an argument now counts only if its expression is on a list of those that provably have a value (`nonemptyarguments.go`). Each segment of an ID or ARN, except its location and kind, must come from such an argument.
 The search for the same mistake found that a role's new inline policy logged such a name as its principal. That is an error now (`TestGrantDoesNotLogARoleNameThatOnlyTheStateHas`).
 Beside a copy, a name from a function such as `format` is now a digest in an update.
+
+Release 0.6 has deleted the analysis that this fix extended, with its tests. The [disclosure file](../decisions/terraform-disclosure-file.md) covers the case (`TestTextFromAnUnmarkedSecretIsNotLoggedWithoutItsLine`).

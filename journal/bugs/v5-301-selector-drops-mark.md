@@ -22,3 +22,5 @@ The JSON alone lacks local values. If it has a sensitive value, an argument that
   Exempting templates everywhere would reopen the leak for a key that a template marks. The exception for a decoded template leaked too, and was deleted with its test ([V5-420](v5-420-template-fails-on-secret.md)).
 
 The deletion of a selected name is a part of [L17](l17-old-name-from-secret.md). Later finds are [V5-422](v5-422-selected-value-in-other-attributes.md), [V5-423](v5-423-can-tests-member-of-secret.md), which ended the exception for a plain reference, and [V5-424](v5-424-harmless-selectors-refused.md).
+
+Release 0.6 has deleted the analysis that this fix extended, with its tests. The [disclosure file](../decisions/terraform-disclosure-file.md) covers the case (`TestTextFromAnUnmarkedSecretIsNotLoggedWithoutItsLine`).

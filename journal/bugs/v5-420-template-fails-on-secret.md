@@ -12,3 +12,5 @@ Found by a model that tested the second fixes of [V5-301](v5-301-selector-drops-
 With OpenTofu, two secrets gave different results before the fix, and two errors after it.
 
 **Cost.** A template within `try` or `can` that reaches a listed argument needs `templatefile()` in `declog_public`, also without any secret. That declaration covers all templates.
+
+Release 0.6 has deleted the analysis that this fix extended, with its tests. The [disclosure file](../decisions/terraform-disclosure-file.md) covers the case (`TestTextFromAnUnmarkedSecretIsNotLoggedWithoutItsLine`).

@@ -19,3 +19,5 @@ With OpenTofu, the pairs of secrets gave different entries before the fix, and e
 **Cost.** If an object depended on such a source, its deletion logs digests and wildcards, as does an update whose block does not set each identifier. The deletion of a data store or a `for_each` instance needs the source or the resource in `declog_public`. For a removed `aws_service_principal`, as for other removed sources, that holds without any secret. Counting every such source would be simpler, but the first fix of L17 did that and refused plans without any secret.
 
 **Remainder.** If the secret itself has left the plan, the case is [L17](l17-old-name-from-secret.md).
+
+Release 0.6 has deleted the analysis that this fix extended, with its tests. The [disclosure file](../decisions/terraform-disclosure-file.md) covers the case (`TestTextFromAnUnmarkedSecretIsNotLoggedWithoutItsLine`).

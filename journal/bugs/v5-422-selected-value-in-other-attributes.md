@@ -18,3 +18,5 @@ The model that fixed it found three more ways: a reference to the whole resource
 **Cost.** A sensitive `role_arn` needs the account ID in `declog_public`. One provider block's secret counts for the resources of all blocks. With the JSON alone and any secret, a region or role from a local value needs a declaration too, and an identifier that can contain one is a wildcard.
 
 **Not covered.** The account to which an access key belongs does not count as derived from that key.
+
+Release 0.6 has deleted the analysis that this fix extended, with its tests. The [disclosure file](../decisions/terraform-disclosure-file.md) covers the case (`TestTextFromAnUnmarkedSecretIsNotLoggedWithoutItsLine`).

@@ -14,3 +14,5 @@ A selector on `each.value` now taints only its own argument, so `password = try(
 
 **Cost.** `name = try(each.value.name, "web")` is an error if any member of `for_each` is sensitive or comes from an undeclared template, and likewise for a variable. `lookup` passes, but the user cannot edit a third party's module, and must then pass the secret in another variable.
 [V5-455](v5-455-sibling-of-selected-member.md) has reduced that cost.
+
+Release 0.6 has deleted the analysis that this fix extended, with its tests. The [disclosure file](../decisions/terraform-disclosure-file.md) covers the case (`TestTextFromAnUnmarkedSecretIsNotLoggedWithoutItsLine`).

@@ -11,3 +11,5 @@ Found by a model that tested the fixes of [V5-420](v5-420-template-fails-on-secr
 **Test.** `TestSensitiveLocationIsNotLoggedThroughADataSource`. With OpenTofu, both cases are now errors for both secrets.
 
 **Cost.** Such a plan has the costs of any unmarked copy until `declog_public` lists the location. If no resource of the plan shows the location, it must list the data source's attribute. Each further account or region in such a plan must be listed too, because the search does not tell providers apart.
+
+Release 0.6 has deleted the analysis that this fix extended, with its tests. The [disclosure file](../decisions/terraform-disclosure-file.md) covers the case (`TestTextFromAnUnmarkedSecretIsNotLoggedWithoutItsLine`).

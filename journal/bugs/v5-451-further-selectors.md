@@ -20,3 +20,5 @@ Making each argument of `merge` a selector was rejected on paper, because it ref
 In JSON syntax, a selector counts for its whole argument, so `templatestring` there needs `templatestring()` in `declog_public`.
 
 **Remainder.** [V5-453](v5-453-template-selects-with-own-secret.md) and [V5-454](v5-454-absence-reveals-secret.md).
+
+Release 0.6 has deleted the analysis that this fix extended, with its tests. The [disclosure file](../decisions/terraform-disclosure-file.md) covers the case (`TestTextFromAnUnmarkedSecretIsNotLoggedWithoutItsLine`).

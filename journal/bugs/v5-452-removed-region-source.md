@@ -13,3 +13,5 @@ Found by a model that tested the fixes of [V5-420](v5-420-template-fails-on-secr
 **Cost.** The deletion of a data store or a `for_each` instance together with such a data source needs `declog_public`, also without any secret, as for other data sources.
 
 A model that tested the fix met this cost in an ordinary plan: the removal of a module with `data "aws_region"` and a log group.
+
+Release 0.6 has deleted the analysis that this fix extended, with its tests. The [disclosure file](../decisions/terraform-disclosure-file.md) covers the case (`TestTextFromAnUnmarkedSecretIsNotLoggedWithoutItsLine`).

@@ -16,3 +16,5 @@ The role blocks of a provider in JSON syntax are split into their arguments. The
 **Tests.** Those with this ID in `terraform/selectors_test.go` and `terraform/providerlocations_test.go`. With OpenTofu, the five cases now pass.
 
 **Remainder.** [V5-456](v5-456-refusals-without-a-secret.md) and [V5-457](v5-457-sibling-behind-second-reference.md).
+
+Release 0.6 has deleted the analysis that this fix extended, with its tests. The [disclosure file](../decisions/terraform-disclosure-file.md) covers the case (`TestTextFromAnUnmarkedSecretIsNotLoggedWithoutItsLine`).

@@ -1,4 +1,4 @@
-# V5-456: a region from a template, or a disabled parameter, fails a plan without a secret (open)
+# V5-456: a region from a template, or a disabled parameter, fails a plan without a secret
 
 Found by a model that tested the fixes of [V5-420](v5-420-template-fails-on-secret.md) to [V5-424](v5-424-harmless-selectors-refused.md), with OpenTofu, the AWS provider, a mock of AWS and a development cluster.
 
@@ -12,3 +12,8 @@ Both passed before those fixes.
 Passing either would reopen that leak, so both stay. The expected failures are `TestRegionFromATemplateWithoutASecretIsNotRefused` and `TestRemoteStateThatNeverHadAnInstanceIsNoSecret`.
 
 A model that tested the fixes found a further case. A provider's `role_arn` from a template fails each new resource that reads the caller's identity.
+
+## Closed in release 0.6
+
+The [disclosure file](../decisions/terraform-disclosure-file.md) has replaced the analysis of origins. Both plans pass with their printed lines (`TestPublicValueBesideASecretPassesWithItsPrintedLines`).
+The code and the other tests that are named above were deleted.

@@ -1,4 +1,4 @@
-# V5-457: `try` on a member fails a plan if a second reference leads to a secret sibling (open)
+# V5-457: `try` on a member fails a plan if a second reference leads to a secret sibling
 
 Found by a model that tested the fixes of [V5-420](v5-420-template-fails-on-secret.md) to [V5-424](v5-424-harmless-selectors-refused.md), with OpenTofu, the AWS provider, a mock of AWS and a development cluster.
 
@@ -11,3 +11,8 @@ Found by a model that tested the fixes of [V5-420](v5-420-template-fails-on-secr
 The expected failure is `TestSiblingOfAMemberIsNotReadThroughASecondReference`.
 
 A model that tested the fixes found a further case: a module's `count = var.db.enabled ? 1 : 0`, if `db` also has a password.
+
+## Closed in release 0.6
+
+The [disclosure file](../decisions/terraform-disclosure-file.md) has replaced the analysis of origins. The plan passes with its printed lines (`TestPublicValueBesideASecretPassesWithItsPrintedLines`).
+The code and the other tests that are named above were deleted.

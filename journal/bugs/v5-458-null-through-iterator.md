@@ -11,3 +11,5 @@ Found by a model that tested the fixes of V5-451 and V5-455. It also wrote the r
 **Test.** `TestSensitiveConditionThatReachesMergeThroughAnIteratorIsASelector`.
 
 **A failed attempt.** The first repair also extended a selector to every member that its argument reads. A further model found that this refused `try(each.value.custom_policy, each.value.policy)` for a policy from a template, so that part was undone.
+
+Release 0.6 has deleted the analysis that this fix extended, with its tests. The [disclosure file](../decisions/terraform-disclosure-file.md) covers the case (`TestTextFromAnUnmarkedSecretIsNotLoggedWithoutItsLine`).

@@ -1,4 +1,4 @@
-# V5-459: the fix of V5-451 refuses a count that reveals no secret (open)
+# V5-459: the fix of V5-451 refuses a count that reveals no secret
 
 Found by a model that tested that fix.
 
@@ -11,3 +11,8 @@ Found by a model that tested that fix.
 **A failed attempt.** A reference to all instances of a resource did not count as a secret. A further model then logged a name that `one(aws_ssm_parameter.p).value == "dev"` had selected, so that was undone.
 
 **Tests.** `TestTemplateOutsideASelectorIsNoSecret`, and `TestCountFromAllInstancesOfAResourceIsASelectorOnlyIfItReadsASecret`, which ends in the expected failure.
+
+## Closed in release 0.6
+
+The [disclosure file](../decisions/terraform-disclosure-file.md) has replaced the analysis of origins. The plan passes with its printed lines (`TestPublicValueBesideASecretPassesWithItsPrintedLines`).
+The code and the other tests that are named above were deleted.

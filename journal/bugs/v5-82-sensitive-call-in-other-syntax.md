@@ -11,3 +11,5 @@ Found by a model that tested the Terraform connector; a review added `core::sens
 **Test.** `TestEachCallThatCanMarkAValueBlocksTheFinalValuesThatDeriveFromIt` and `TestConstantOfASensitiveCallIsComparedInEachSyntax`.
 
 **Cost.** A deferred policy from `templatefile` needs `"templatefile()"` in `declog_public`, which covers all calls of that function.
+
+Release 0.6 has deleted the analysis that this fix extended, with its tests. The [disclosure file](../decisions/terraform-disclosure-file.md) covers the case (`TestTextFromAnUnmarkedSecretIsNotLoggedWithoutItsLine`).

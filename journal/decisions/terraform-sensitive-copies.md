@@ -1,5 +1,7 @@
 # Unmarked copies of sensitive values are found by value
 
+Release 0.6 keeps the comparison by value. The [disclosure file](terraform-disclosure-file.md) has replaced the rules for cut, encoded and unknown values.
+
 ## Problem
 
 The [redesign](terraform-unknown-values.md) deleted the tracking of sensitive values, and logged each listed attribute without a mark.

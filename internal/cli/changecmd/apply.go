@@ -42,6 +42,7 @@ Exit codes: 0 applied, 3 refused, 4 escalated, 5 no decision in time, 1 error, 2
 	}
 	a.cluster.AddFlags(command, console.DefaultDecisionTimeout)
 	a.plan.addWorkspaceFlags(command)
+	a.plan.printMissingLinesOnFailure(app, command)
 	flags := command.Flags()
 	flags.StringVar(&a.evidenceCommand, "evidence-command", "", "`COMMAND` that gets the directories of changes as arguments, and fills evidence/ in each")
 	flags.StringVar(&a.devDirectory, "simulate-evidence", "", "fabricate favorable evidence and attest it with the keys in the `DIRECTORY` of 'declog dev'")

@@ -52,6 +52,7 @@ Exit codes: 0 passed, 3 refused, 4 escalated, 2 usage, 1 blocked for another rea
 		RunE:    g.runGate,
 	}
 	g.plan.addFlags(command)
+	g.plan.printMissingLinesOnFailure(app, command)
 	flags := command.Flags()
 	flags.StringVar(&g.cluster.ConfigPath, "config", "", "client configuration `FILE` of the proposer or of an executor")
 	flags.DurationVar(&g.cluster.Timeout, "timeout", console.DefaultReadTimeout, "how long to retry and wait")

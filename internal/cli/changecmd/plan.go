@@ -3,6 +3,7 @@ package changecmd
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -14,12 +15,15 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/operator/pipeline"
 	"github.com/pilgrim-cloud/declog/terraform"
+	"github.com/pilgrim-cloud/declog/terraform/disclosure"
 )
 
 // planFlags name a Terraform plan and its workspace.
 type planFlags struct {
 	savedPlan                terraform.SavedPlan
 	path, directory, account string
+	// disclosurePath is that of the flag, or after loadPlan that of the file which was read or is expected.
+	disclosurePath string
 	// parsed is nil until loadPlan has read a plan.
 	parsed *terraform.Plan
 }
@@ -28,6 +32,8 @@ func (f *planFlags) addWorkspaceFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.directory, "workspace", "", "`DIRECTORY` of the plan's evidence and certificates (default NAME.declog for NAME.json)")
 	command.Flags().StringVar(&f.account, "account", "", "bind the plan's changes to the account `ID` of the credentials in use; pass it to plan, submit and gate")
 	command.Flags().StringVar(&f.savedPlan.Path, "saved-plan", "", "require the plan's JSON to be that of this `FILE` of 'terraform plan -out'; pass it to plan, submit, gate and record")
+	command.Flags().StringVar(&f.disclosurePath, "disclosure", "", "`FILE` that lists what the plan may log (default "+
+		disclosure.DefaultName+" beside the plan, or else in the working directory)")
 	command.Flags().Func("terraform-command", "`COMMAND` that reads a saved plan, such as 'tofu -chdir=infra' (default: terraform, then tofu)", func(text string) error {
 		f.savedPlan.Command = strings.Fields(text)
 		return nil
@@ -48,6 +54,8 @@ func (f *planFlags) addFlags(command *cobra.Command) {
 			return fmt.Errorf("--account %s requires --terraform-plan", f.account)
 		case f.savedPlan.Path != "":
 			return fmt.Errorf("--saved-plan %s requires --terraform-plan", f.savedPlan.Path)
+		case f.disclosurePath != "":
+			return fmt.Errorf("--disclosure %s requires --terraform-plan", f.disclosurePath)
 		case f.directory != "":
 			return fmt.Errorf("--workspace %s requires --terraform-plan", f.directory)
 		}
@@ -68,22 +76,28 @@ func (f *planFlags) readPlan(ctx context.Context) (*terraform.Plan, error) {
 }
 
 // loadPlan reads the plan, if the flags name one. Call it before a timeout for the cluster starts, because `show -json` can take minutes.
-func (f *planFlags) loadPlan(ctx context.Context) (err error) {
+func (f *planFlags) loadPlan(ctx context.Context) error {
 	if f.path == "" {
 		return nil
 	}
-	if f.parsed, err = f.readPlan(ctx); err == nil {
-		f.parsed.Account = f.account
-	}
-	return err
+	return f.setPlan(func() (*terraform.Plan, error) { return f.readPlan(ctx) })
 }
 
 // createPlan is loadPlan for a saved plan that it first creates with options.
-func (f *planFlags) createPlan(ctx context.Context, options []string, output io.Writer) (err error) {
+func (f *planFlags) createPlan(ctx context.Context, options []string, output io.Writer) error {
 	savedPlan := f.savedPlan
 	savedPlan.Path = f.path
-	if f.parsed, err = savedPlan.CreatePlan(ctx, options, output); err == nil {
-		f.parsed.Account = f.account
+	return f.setPlan(func() (*terraform.Plan, error) { return savedPlan.CreatePlan(ctx, options, output) })
+}
+
+// setPlan reads the disclosure file first, so that an error in it does not wait for Terraform.
+func (f *planFlags) setPlan(getPlan func() (*terraform.Plan, error)) error {
+	file, err := f.readDisclosure()
+	if err != nil {
+		return err
+	}
+	if f.parsed, err = getPlan(); err == nil {
+		f.parsed.Account, f.parsed.Disclosure = f.account, file
 	}
 	return err
 }
@@ -107,6 +121,8 @@ func NewPlanCommand(app *console.Application) *cobra.Command {
 		Short: "List the changes of a Terraform or OpenTofu plan and create a directory for the evidence of each",
 		Long: `Map a saved plan or the output of 'terraform show -json' to changes, and create the plan's workspace. Only --config contacts validators.
 Put attested evidence into each change's directory evidence/, then run 'declog submit --terraform-plan FILE'.
+
+Nothing enters the log unless the disclosure file permits it. If the file lacks lines, the command prints them for review and exits with 1.
 
 With --create, it first runs 'terraform plan -out FILE' with the options after '--'. Any other plan can lack a tag that protects an
 existing object, so its changes of such objects escalate.`,
@@ -147,6 +163,11 @@ existing object, so its changes of such objects escalate.`,
 				}
 				return terraform.CreateWorkspace(directory, parsed)
 			})
+			if errors.Is(err, terraform.ErrUnknownValue) { // The lines for 'declog apply' need no cluster and no write access.
+				if missing, isMissing := errors.AsType[*disclosure.MissingLinesError](plan.parsed.CheckApplication()); isMissing {
+					err = errors.Join(err, missing)
+				}
+			}
 			if err != nil {
 				return err
 			}
@@ -167,6 +188,7 @@ existing object, so its changes of such objects escalate.`,
 		},
 	}
 	plan.addWorkspaceFlags(command)
+	plan.printMissingLinesOnFailure(app, command)
 	command.Flags().StringVar(&cluster.ConfigPath, "config", "", "leave out the resources that are exempt in the log of this client configuration `FILE`")
 	command.Flags().StringVar(&exemptionsPath, "exemptions", "", "preview the exemptions in this `FILE`; submit and gate use those in force")
 	command.Flags().BoolVar(&createsPlan, "create", false, "first run 'terraform plan -out FILE', so that the plan is known to have the current tags")

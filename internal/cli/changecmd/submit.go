@@ -53,6 +53,7 @@ Exit codes: 0 committed, 3 refused, 4 escalated, 5 no decision in time, 10 obser
 	submit.cluster.AddFlags(command, console.DefaultDecisionTimeout)
 	submit.certificate.AddFlags(command)
 	submit.plan.addFlags(command)
+	submit.plan.printMissingLinesOnFailure(app, command)
 	command.Flags().StringVar(&submit.idempotencyKey, "idempotency-key", "", "use `KEY` instead of the file's key or the digest of the proposal")
 	command.Flags().BoolVar(&submit.detach, "detach", false, "print the proposal ID once a quorum has stored the evidence; exit 0 then does not mean committed")
 	command.Flags().BoolVar(&submit.printRequest, "print-request", false, "print the signed JSON body of a Submit call instead of sending it")

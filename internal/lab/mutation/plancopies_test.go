@@ -8,39 +8,14 @@ func init() {
 			"./terraform", "TestNoChangeOfAnExistingObjectIsExempt", "expected exempt = false",
 		},
 		mutant{
-			"default tags in a plan's JSON can come from a call of sensitive",
-			[]patch{{"terraform/sensitiveorigins.go", "origins = append(origins, sensitiveCallOrigin)", ""}},
-			"./terraform", "TestDefaultTagsOfUnknownOriginNeedTheSavedPlan", "expected isRefused=true",
-		},
-		mutant{
 			"a change of a plan has no copy of a sensitive value",
 			[]patch{{"terraform/mapping.go", "case copyErr != nil:", "case false:"}},
 			"./terraform", "TestUnmarkedCopyIsAnErrorForEachOrigin", "error is <nil>",
 		},
 		mutant{
-			"no final value derives from a sensitive value",
-			[]patch{{"terraform/mapping.go", ", m.checkFinalValues()", ""}},
-			"./terraform", "TestFinalValueThatDerivesFromASensitiveValueIsAnError", "expected isRefused=true",
-		},
-		mutant{
-			"no instance key of an exempt resource is a copy",
-			[]patch{{"terraform/mapping.go", "mapper.checkInstanceKeys(), ", ""}},
-			"./terraform", "TestInstanceKeyOrOldValueThatDerivesFromAnUnmarkedCopyIsAnError", "an instance key contains",
-		},
-		mutant{
 			"a description has no copy of a sensitive value",
 			[]patch{{"terraform/description.go", "m.hideCopies(before, after)", "m.hideCopies(nil, nil)"}},
 			"./terraform", "TestUnmarkedCopyThatThePlanDoesNotWriteIsADigest", "expected an escalation without the address",
-		},
-		mutant{
-			"a computed attribute counts as a copy of a sensitive argument",
-			[]patch{{"terraform/derivedvalues.go", `computedCopies[name]; argument != ""`, "computedCopies[name]; false"}},
-			"./terraform", "TestShortOrEncodedCopyIsAnError", "error is <nil>",
-		},
-		mutant{
-			"a declaration makes a value sensitive that the plan lacks",
-			[]patch{{"terraform/derivedvalues.go", "g.addSensitiveDeclaration(module, block, arguments)", ""}},
-			"./terraform", "TestEachSensitiveOriginIsAnErrorInDefaultTagsAndFinalValues", "expected isRefused=true",
 		},
 		mutant{
 			"no policy depends on an exempt resource",
@@ -63,19 +38,39 @@ func init() {
 			"./terraform", "TestMoveOutOfARestrictedAddressIsBlocked", "expected isBlocked=true",
 		},
 		mutant{
-			"a remote output can be sensitive",
-			[]patch{{"terraform/derivedvalues.go", "p.addRemoteOutputs(origins)", ""}},
-			"./terraform", "TestRemoteOutputIsLoggedOnlyIfItIsDeclaredPublic", "expected isRefused=true",
+			"no instance key of an exempt resource is a copy",
+			[]patch{{"terraform/mapping.go", `mapper.checkInstanceKeys(); err != nil`, `error(nil); err != nil`}},
+			"./terraform", "TestAddressOfAnExemptResourceNeedsALine", "an instance key contains",
 		},
 		mutant{
-			"a Kubernetes name can derive from a sensitive value",
-			[]patch{{"terraform/kubernetes.go", "m.mayHaveDerivedName(metadataPath)", "false"}},
-			"./terraform", "TestFinalKubernetesNameIsHiddenIfItDerivesFromASensitiveValue", "isSensitive=true",
+			"a plan logs nothing without a line of the disclosure file",
+			[]patch{{"terraform/mapping.go", `checkDisclosure(mappers...)`, `checkDisclosure()`}},
+			"./terraform", "TestTextFromAnUnmarkedSecretIsNotLoggedWithoutItsLine", "no line has",
 		},
 		mutant{
-			"an identifier can derive from an unmarked copy",
-			[]patch{{"terraform/mapping.go", "m.hasDerivedIdentifier()", "false"}},
-			"./terraform", "TestIdentifierThatDerivesFromAnUnmarkedCopyIsHidden", "isLogged:false",
+			"a final value needs a line of the disclosure file",
+			[]patch{{"terraform/application.go", `checkDisclosure(r.mapper)`, `checkDisclosure()`}},
+			"./terraform", "TestFinalValueNeedsAPatternBeforeTheFirstWriteAndMustMatchIt", "the missing lines are",
+		},
+		mutant{
+			"an unset attribute needs a line of the disclosure file",
+			[]patch{{"terraform/description.go", `m.addUnsetPaths("new", newValues, after)`, ``}},
+			"./terraform", "TestLineOfAValueDoesNotPermitItsAbsence", "the missing lines are",
+		},
+		mutant{
+			"the values in a change's evidence need lines of the disclosure file",
+			[]patch{{"terraform/loggeditems.go", `values.Raw != "{}"`, `false`}},
+			"./terraform", "TestTextFromAnUnmarkedSecretIsNotLoggedWithoutItsLine", "no line has",
+		},
+		mutant{
+			"a write needs the lines of each of its candidates",
+			[]patch{{"terraform/disclosure.go", `range m.resource.listAddresses()`, `range []string{m.resource.Address}`}},
+			"./terraform", "TestWriteNeedsTheLinesOfEachResourceToWhichItCanBelong", "expected one for topic",
+		},
+		mutant{
+			"no wildcard permits a copy of a sensitive value",
+			[]patch{{"terraform/sensitivecopies.go", `sensitive.isCopiedIn(strings.ToLower(text))`, `text != ""`}},
+			"./terraform", "TestCopyIsLoggedOnlyIfALineOfItsResourceSpellsItOut", "expected ErrSensitiveValue",
 		},
 	)
 }
