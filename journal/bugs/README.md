@@ -23,7 +23,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [L14](l14-exempt-tag.md) | Closed | an exempt tag ended a change freeze, or granted access |
 | [L15](l15-admission-counts-as-applied.md) | Closed | A Kubernetes admission counted as applied |
 | [L16](l16-deferred-write-address.md) | Closed | a deferred write was checked and logged under another resource's address |
-| [L17](l17-old-name-from-secret.md) | Open | a deletion logged an old name that came from a secret |
+| [L17](l17-old-name-from-secret.md) | Closed | a deletion logged an old name that came from a secret |
 | [L18](l18-liar-stores-secret-of-javascript-client.md) | Closed | one liar could store the secret of a JavaScript submission |
 | [L19](l19-export-hides-commits.md) | Closed | a damaged, foreign or edited export hid commits |
 | [L20](l20-canceled-submission.md) | Closed | A canceled submission kills a validator |
@@ -61,8 +61,8 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V4-6](v4-6-equal-replacements.md) | Closed | `apply` blocked the deletion in one of two equal replacements |
 | [V4-21](v4-21-guessed-evidence.md) | Open | after a redaction, a guess of the evidence can decrypt its rationales |
 | [V4-27](v4-27-noisy-judges-without-a-zone.md) | Open | without a zone and with five liars, noisy judges escalate valid proposals |
-| [V4-36](v4-36-member-of-local-value.md) | Open | A public value counted as a secret |
-| [V4-55](v4-55-wildcard-for-computed-id.md) | Open | Every restriction blocks another provider's resource that has a secret |
+| [V4-36](v4-36-member-of-local-value.md) | Closed | A public value counted as a secret |
+| [V4-55](v4-55-wildcard-for-computed-id.md) | Closed | Every restriction blocks another provider's resource that has a secret |
 | [V4-37](v4-37-sibling-of-restricted-object.md) | Closed | One segment of a restricted name blocked a resource |
 | [V4-40](v4-40-follower-lag.md) | Closed | `FollowLog` lagged by over 8 s |
 | [V4-45](v4-45-large-bucket-with-object-lock.md) | Open | The attestor times out on a large bucket with Object Lock |
@@ -372,17 +372,17 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-421](v5-421-data-source-without-values.md) | Closed | a copy from a postponed, disabled or removed data source was logged |
 | [V5-422](v5-422-selected-value-in-other-attributes.md) | Closed | a selected value was logged through `tags_all`, an ARN or a provider's region |
 | [V5-423](v5-423-can-tests-member-of-secret.md) | Closed | `can` showed whether a decoded secret had a member |
-| [V5-424](v5-424-harmless-selectors-refused.md) | Open | a policy document or a disabled remote state gets a plan refused |
+| [V5-424](v5-424-harmless-selectors-refused.md) | Closed | a policy document or a disabled remote state gets a plan refused |
 | [V5-450](v5-450-location-through-data-source.md) | Closed | a sensitive account or region was logged through a data source |
 | [V5-451](v5-451-further-selectors.md) | Closed | `templatestring`, `count` and `merge` dropped the mark of a secret |
 | [V5-452](v5-452-removed-region-source.md) | Closed | an old name from a removed `aws_region` was logged |
-| [V5-453](v5-453-template-selects-with-own-secret.md) | Open | a template can select a logged name with a secret that it reads itself |
-| [V5-454](v5-454-absence-reveals-secret.md) | Open | the log shows an absence that a secret has determined |
+| [V5-453](v5-453-template-selects-with-own-secret.md) | Closed | a template can select a logged name with a secret that it reads itself |
+| [V5-454](v5-454-absence-reveals-secret.md) | Closed | the log shows an absence that a secret has determined |
 | [V5-455](v5-455-sibling-of-selected-member.md) | Closed | a secret or template beside the member that is read failed a plan |
-| [V5-456](v5-456-refusals-without-a-secret.md) | Open | a region from a template, or a disabled parameter, fails a plan without a secret |
-| [V5-457](v5-457-sibling-behind-second-reference.md) | Open | `try` on a member fails a plan if a second reference leads to a secret sibling |
+| [V5-456](v5-456-refusals-without-a-secret.md) | Closed | a region from a template, or a disabled parameter, fails a plan without a secret |
+| [V5-457](v5-457-sibling-behind-second-reference.md) | Closed | `try` on a member fails a plan if a second reference leads to a secret sibling |
 | [V5-458](v5-458-null-through-iterator.md) | Closed | a secret selected a logged name through `each.value` and `merge` |
-| [V5-459](v5-459-template-and-count-refused.md) | Open | the fix of V5-451 refuses a count that reveals no secret |
+| [V5-459](v5-459-template-and-count-refused.md) | Closed | the fix of V5-451 refuses a count that reveals no secret |
 | [V5-482](v5-482-backup-unreadable-after-rotation.md) | Closed | after a key rotation, commands failed on an earlier read-only backup |
 | [V5-483](v5-483-no-anchor-before-first-seal.md) | Closed | a backup served an item that was redacted before the first seal |
 | [V5-484](v5-484-export-stops-at-later-redaction.md) | Closed | the export of a backup stopped at a later redaction |
@@ -479,7 +479,7 @@ Release 0.3 listed 104 open bugs. This is their state in release 0.4. A bug with
 | LF1 | Limit | A lost call that no probe explains looks like a case that hangs ([decision](../decisions/provider-failures.md)) | `TestTimeoutsOfAtMostFJudgesAreNotRepeated` |
 | N82 | Fixed | The failure is stored ([decision](../decisions/provider-failures.md)) | `TestRestartDoesNotEndTheFailureOfAnAgentWithoutAnyVerdict` |
 | P24 | Partly fixed | A change keeps admission open, and a stored timeout is capped. A stored long block interval remains ([decision](../decisions/quorum-delay.md)) | `TestStoredLongLeaderTimeoutResumesWithinTenSeconds` |
-| Y5, CB7 | Refusal | A computed attribute of a resource with a sensitive argument counts as a copy ([decision](../decisions/terraform-sensitive-copies.md)) | `TestShortOrEncodedCopyIsAnError` |
+| Y5, CB7 | Refusal | A short or encoded copy needs a line of the disclosure file ([decision](../decisions/terraform-disclosure-file.md)) | `TestTextFromAnUnmarkedSecretIsNotLoggedWithoutItsLine` |
 
 ## Bugs that the checks of release 0.4 found
 
