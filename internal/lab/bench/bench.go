@@ -35,7 +35,8 @@ type Options struct {
 	// StartTime, if set, is the common start of several generators.
 	StartTime time.Time
 	// Timeout is the time from its scheduled send after which a submission counts as undecided.
-	Timeout                    time.Duration
+	Timeout time.Duration
+	// FollowerCount and ReaderCount are totals over all generators.
 	FollowerCount, ReaderCount int
 	// HasGates lets the proposer of each commit claim it.
 	HasGates bool

@@ -25,11 +25,25 @@ type readLoad struct {
 	latencies []time.Duration
 }
 
-// start runs the followers and readers, each with its own client. The returned function stops them.
+// listOwnReaders returns this generator's share of the indexes below count. A controller has none.
+func (l Load) listOwnReaders(count int) (indexes []int) {
+	firstGenerator := 0
+	if l.HasController {
+		firstGenerator = 1
+	}
+	for index := range count {
+		if firstGenerator+index%max(l.GeneratorCount-firstGenerator, 1) == l.GeneratorIndex {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// start runs this generator's followers and readers, each with its own client. The returned function stops them.
 func (l *readLoad) start(ctx context.Context, options Options) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
-	for index := range options.FollowerCount + options.ReaderCount {
+	for _, index := range options.listOwnReaders(options.FollowerCount + options.ReaderCount) {
 		identity := options.Keys.Clients[index%len(options.Keys.Clients)]
 		group.Go(func() {
 			reader, err := client.New(options.Client.GetLog(), identity.Name, identity.Key, options.Client.GetEndpoints())
