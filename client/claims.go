@@ -93,20 +93,13 @@ func (c *Client) RecordResult(ctx context.Context, claimID string, isApplied boo
 	if err != nil {
 		return nil, err
 	}
-	findAccepted := c.findAccepted
-	_, err = findAccepted(ctx, result, pb.ClaimKind_CLAIM_KIND_ACQUIRE)
-	// Such validators grant claims too. The receipt of the grant suffices here, because the ledger denies a result after a final one.
-	if errors.Is(err, ErrOldValidator) {
-		if _, lookupErr := c.lookUpAccepted(ctx, result, pb.ClaimKind_CLAIM_KIND_ACQUIRE); lookupErr == nil {
-			findAccepted, err = c.lookUpAccepted, nil
-		}
-	}
+	_, err = c.findAccepted(ctx, result, pb.ClaimKind_CLAIM_KIND_ACQUIRE)
 	if errors.Is(err, ErrNotFound) {
 		return nil, fmt.Errorf("%w: %q has not claimed exactly these %d entries with claim ID %q", verify.ErrNotClaimed, c.name, len(result.GetEntryIndexes()), claimID)
 	} else if err != nil {
 		return nil, err
 	}
-	if earlier, err := findRepeatedResult(ctx, findAccepted, result); !errors.Is(err, ErrNotFound) {
+	if earlier, err := c.findRepeatedResult(ctx, result); !errors.Is(err, ErrNotFound) {
 		return earlier, err
 	}
 	recorded, err := c.submitClaim(ctx, result)
@@ -114,7 +107,7 @@ func (c *Client) RecordResult(ctx context.Context, claimID string, isApplied boo
 		return nil, err
 	}
 	if errors.Is(recorded.CheckAccepted(), verify.ErrNotClaimed) { // A concurrent try may have closed the claim.
-		if earlier, err := findRepeatedResult(ctx, findAccepted, result); !errors.Is(err, ErrNotFound) {
+		if earlier, err := c.findRepeatedResult(ctx, result); !errors.Is(err, ErrNotFound) {
 			return earlier, err
 		}
 	}
@@ -123,8 +116,8 @@ func (c *Client) RecordResult(ctx context.Context, claimID string, isApplied boo
 
 // findRepeatedResult returns the final result that result repeats, verify.ErrNotClaimed if it contradicts that, or else ErrNotFound.
 // A failure repeats no earlier one, because the holder may have passed the gate between them.
-func findRepeatedResult(ctx context.Context, findAccepted claimFinder, result *pb.Claim) (*verify.Decision, error) {
-	final, err := findFinalResult(ctx, findAccepted, result)
+func (c *Client) findRepeatedResult(ctx context.Context, result *pb.Claim) (*verify.Decision, error) {
+	final, err := c.findFinalResult(ctx, result)
 	if err == nil && final.GetClaim().GetKind() != result.GetKind() {
 		return nil, fmt.Errorf("%w: %s", verify.ErrNotClaimed, describeFinalResult(final))
 	}
@@ -251,7 +244,7 @@ func (c *Client) findUnappliedClaim(ctx context.Context, claim *pb.Claim, denial
 	} else if err != nil {
 		return nil, err
 	}
-	switch result, err := findFinalResult(ctx, c.findAccepted, claim); {
+	switch result, err := c.findFinalResult(ctx, claim); {
 	case err == nil:
 		return nil, fmt.Errorf("%w: %s", verify.ErrClaimed, describeFinalResult(result))
 	case errors.Is(err, ErrNotFound):
@@ -261,18 +254,7 @@ func (c *Client) findUnappliedClaim(ctx context.Context, claim *pb.Claim, denial
 	}
 }
 
-// claimFinder returns the accepted entry of the given kind with the client, claim ID and indexes of claim, or ErrNotFound.
-type claimFinder func(ctx context.Context, claim *pb.Claim, kind pb.ClaimKind) (*verify.Decision, error)
-
-// lookUpAccepted is a claimFinder whose ErrNotFound may be stale, and covers only the hot window.
-func (c *Client) lookUpAccepted(ctx context.Context, claim *pb.Claim, kind pb.ClaimKind) (*verify.Decision, error) {
-	request := &pb.GetDecisionRequest{
-		Selector: selectProposal(identifyAccepted(claim, kind)), KnownLogSize: c.knownLogSize.Load(), AllowStale: true, WaitMs: uint32(pollTime.Milliseconds()),
-	}
-	return c.fetchDecision(ctx, request, pollTime+baseHedgeDelay)
-}
-
-// findAccepted is a claimFinder that covers the whole log.
+// findAccepted returns the accepted entry of the given kind with the client, claim ID and indexes of claim, or ErrNotFound.
 func (c *Client) findAccepted(ctx context.Context, claim *pb.Claim, kind pb.ClaimKind) (*verify.Decision, error) {
 	id := identifyAccepted(claim, kind)
 	for found, err := range c.Search(ctx, &pb.SearchQuery{ProposalId: id[:], Client: c.name}, slices.Max(claim.GetEntryIndexes())) {

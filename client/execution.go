@@ -112,7 +112,7 @@ func (c *Client) CloseClaim(ctx context.Context, claimID string, index uint64, i
 	if err != nil || answer.CheckAccepted() == nil {
 		return answer, err
 	}
-	if earlier, err := findFinalResult(ctx, c.findAccepted, result); !errors.Is(err, ErrNotFound) {
+	if earlier, err := c.findFinalResult(ctx, result); !errors.Is(err, ErrNotFound) {
 		return earlier, err
 	}
 	return nil, answer.CheckAccepted()
@@ -122,17 +122,17 @@ func (c *Client) CloseClaim(ctx context.Context, claimID string, index uint64, i
 // its final result, a failure that RecordResult logged, and its grant. The error is ErrNotFound if the claim was not granted.
 func (c *Client) GetClaimState(ctx context.Context, claimID string, index uint64) (*verify.Decision, error) {
 	claim := &pb.Claim{Client: c.name, ClaimId: claimID, EntryIndexes: []uint64{index}}
-	return findFirstAccepted(ctx, c.findAccepted, claim,
+	return c.findFirstAccepted(ctx, claim,
 		pb.ClaimKind_CLAIM_KIND_APPLIED, pb.ClaimKind_CLAIM_KIND_ABORTED, pb.ClaimKind_CLAIM_KIND_FAILED, pb.ClaimKind_CLAIM_KIND_ACQUIRE)
 }
 
-func findFinalResult(ctx context.Context, findAccepted claimFinder, claim *pb.Claim) (*verify.Decision, error) {
-	return findFirstAccepted(ctx, findAccepted, claim, pb.ClaimKind_CLAIM_KIND_APPLIED, pb.ClaimKind_CLAIM_KIND_ABORTED)
+func (c *Client) findFinalResult(ctx context.Context, claim *pb.Claim) (*verify.Decision, error) {
+	return c.findFirstAccepted(ctx, claim, pb.ClaimKind_CLAIM_KIND_APPLIED, pb.ClaimKind_CLAIM_KIND_ABORTED)
 }
 
-func findFirstAccepted(ctx context.Context, findAccepted claimFinder, claim *pb.Claim, kinds ...pb.ClaimKind) (*verify.Decision, error) {
+func (c *Client) findFirstAccepted(ctx context.Context, claim *pb.Claim, kinds ...pb.ClaimKind) (*verify.Decision, error) {
 	for _, kind := range kinds {
-		if found, err := findAccepted(ctx, claim, kind); !errors.Is(err, ErrNotFound) {
+		if found, err := c.findAccepted(ctx, claim, kind); !errors.Is(err, ErrNotFound) {
 			return found, err
 		}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -223,8 +224,8 @@ type mockValidator struct {
 	// key defaults to a validator key of the fixture.
 	key         signing.PrivateKey
 	suspensions []*pb.SuspensionRecord
-	// omitsVersion makes the responses look like those of a protocol version before 3.
-	omitsVersion bool
+	// version, if not nil, replaces the value of rpc.ProtocolVersionHeader.
+	version *string
 	// logID is the value of rpc.LogIDHeader in the responses.
 	logID string
 	// clockOffset is the distance of rpc.ClockHeader from the local clock.
@@ -311,9 +312,7 @@ func (v *mockValidator) startServer(t *testing.T, address string) {
 	_, handler := declogv1connect.NewDecisionServiceHandler(v)
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-			if !v.omitsVersion {
-				response.Header().Set(rpc.ProtocolVersionHeader, "3")
-			}
+			response.Header().Set(rpc.ProtocolVersionHeader, *cmp.Or(v.version, new(fmt.Sprint(signing.ProtocolVersion))))
 			response.Header().Set(rpc.LogIDHeader, v.logID)
 			response.Header().Set(rpc.ClockHeader, fmt.Sprint(time.Now().Add(v.clockOffset).UnixMilli()))
 			handler.ServeHTTP(response, request)

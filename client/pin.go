@@ -26,9 +26,6 @@ var ErrForked = verify.ErrForked
 // ErrCheckpointExpired means that retention has deleted the hashes that link a checkpoint to the log, so no validator can prove or refute it.
 var ErrCheckpointExpired = errors.New("checkpoint is older than the retention period")
 
-// firstPinnedVersion is the first protocol version whose validators serve ProveConsistency.
-const firstPinnedVersion = 4
-
 // pinExemptionKey is the context key that marks the requests whose answers are not compared with the pin.
 type pinExemptionKey struct{}
 
@@ -83,6 +80,21 @@ func needsSourceConfirmation(request connect.AnyRequest, response connect.AnyRes
 	}
 }
 
+// isUnprovenAnswer reports whether the answer to request, whose error is err, states that something is absent or current.
+// No certificate can prove that, so it relies on the validator's read barrier.
+func isUnprovenAnswer(request connect.AnyRequest, err error) bool {
+	switch message := request.Any().(type) {
+	case *pb.GetDecisionRequest:
+		return connect.CodeOf(err) == connect.CodeNotFound && !message.GetAllowStale()
+	case *pb.SearchRequest:
+		return err == nil && message.GetEndIndex() == 0
+	case interface{ GetRequireCurrent() bool }:
+		return err == nil && message.GetRequireCurrent()
+	default:
+		return false
+	}
+}
+
 // confirmResponse verifies the checkpoints in response, and links each to the pin, if possible without a request.
 func (p *pool) confirmResponse(
 	ctx context.Context, source declogv1connect.DecisionServiceClient, response connect.AnyResponse, attached *attachedChain,
@@ -112,8 +124,6 @@ func (p *pool) proveCheckpoint(ctx context.Context, source declogv1connect.Decis
 		switch {
 		case err != nil:
 			return &provenError{err}
-		case pinned == nil && header.GetVersion() < firstPinnedVersion:
-			return nil
 		case checkpoint.GetLogSize() == 0:
 			return p.confirmSource(ctx, source)
 		case checkpoint.GetLogSize() == pinned.GetLogSize() && bytes.Equal(checkpoint.GetLogRoot(), pinned.GetLogRoot()):
@@ -158,8 +168,6 @@ func checkConsistency(ctx context.Context, source declogv1connect.DecisionServic
 	case connect.CodeOf(err) == connect.CodeOutOfRange:
 		return &unverifiedError{kind: ErrCheckpointExpired, text: fmt.Sprintf("%v, so the validators cannot prove that the log continues its %d entries; if that is the log_size in %s, discard it",
 			ErrCheckpointExpired, first.GetLogSize(), origin)}
-	case connect.CodeOf(err) == connect.CodeUnimplemented:
-		return newOldValidatorError("prove consistency with " + origin)
 	case err != nil:
 		return fmt.Errorf("compare the log with %s: %w", origin, err)
 	default:

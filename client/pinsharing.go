@@ -44,7 +44,7 @@ func (s *sharedProofs) isConfirmed(header *pb.BlockHeader) bool {
 // confirmCheckpoint is proveCheckpoint with one proof for all answers of a block. A failure is not shared, because it is the claim of one source.
 func (p *pool) confirmCheckpoint(ctx context.Context, source declogv1connect.DecisionServiceClient, header *pb.BlockHeader) error {
 	key := getCheckpointKey(header)
-	if key.logSize == 0 || header.GetVersion() < firstPinnedVersion { // These can pass without a proof.
+	if key.logSize == 0 { // It can pass without a proof.
 		return p.proveCheckpoint(ctx, source, header)
 	}
 	loaded, isWaiting := p.proofs.byCheckpoint.LoadOrStore(key, &sharedProof{done: make(chan struct{})})

@@ -163,9 +163,6 @@ func (c *Client) requestSearchPage(ctx context.Context, target *endpoint, reques
 	if err != nil {
 		return searchPage{}, err
 	}
-	if request.GetQuery().GetIncludesUnmatched() && !response.GetIncludesUnmatched() {
-		return c.requestPageOfAllDomains(ctx, target, request, knownLogSize)
-	}
 	page := searchPage{nextIndex: response.GetNextIndex(), endIndex: response.GetEndIndex(), firstRetainedIndex: response.GetFirstRetainedIndex()}
 	if page.nextIndex < page.endIndex && page.nextIndex <= request.GetFirstIndex() {
 		return page, newVerificationError("next_index is %d, expected more than first_index %d", page.nextIndex, request.GetFirstIndex())

@@ -203,26 +203,6 @@ func TestPagesThatSkipDeletedEntriesDoNotReplaceCompleteOnes(t *testing.T) {
 	}
 }
 
-func TestSearchSelectsTheDomainItselfIfAValidatorIgnoresIncludesUnmatched(t *testing.T) {
-	t.Parallel()
-	shared, request := newMockLog("a"), newRequest("b")
-	request.Change = &pb.Change{Action: "access.grant", Resource: "b", Content: `{"actions":["sts:AssumeRole"],"duration_hours":1,"principal":"a","reason":"","resources":["b"]}`}
-	shared.decide(&pb.SubmitRequest{SignedProposal: getFixture().SignProposal(require.Value(request.BuildProposal(genesistest.ClientName)), 1), Evidence: request.Bundle.GetEvidence()})
-	c, _ := startCluster(t, shared, func(_ context.Context, request any, honest func() (any, error)) (any, error) {
-		if search, _ := request.(*pb.SearchRequest); search.GetQuery().GetDomain() != "" {
-			return &pb.SearchResponse{NextIndex: 2, EndIndex: 2}, nil
-		}
-		return honest()
-	})
-	var indexes []uint64
-	for decision, err := range c.Search(newContext(t, testTimeout), &pb.SearchQuery{Domain: "access", IncludesUnmatched: true}, 0) {
-		indexes = append(indexes, require.Value(decision, err).Index)
-	}
-	if !slices.Equal(indexes, []uint64{1}) {
-		t.Errorf("Search gave %v, expected entry 1", indexes)
-	}
-}
-
 func TestLiarCannotAnswerAReusedKeyWithItsEarlierDecision(t *testing.T) {
 	t.Parallel()
 	shared := newMockLog()

@@ -5,9 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/pilgrim-cloud/declog/internal/store/search"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -68,13 +65,4 @@ func (c *Client) isEscalationInDomain(ctx context.Context, index uint64, query *
 		return c.requestDecision(ctx, target, request)
 	})
 	return slices.ContainsFunc(copies.listValues(), func(decision *verify.Decision) bool { return isInDomain(decision, query) }), err
-}
-
-// requestPageOfAllDomains is requestSearchPage for a validator that ignores includes_unmatched.
-func (c *Client) requestPageOfAllDomains(ctx context.Context, target *endpoint, request *pb.SearchRequest, knownLogSize uint64) (searchPage, error) {
-	widened := proto.CloneOf(request)
-	widened.Query.Domain, widened.Query.IncludesUnmatched = "", false
-	page, err := c.requestSearchPage(ctx, target, widened, knownLogSize)
-	page.decisions = slices.DeleteFunc(page.decisions, func(decision *verify.Decision) bool { return !search.Matches(request.GetQuery(), decision.Entry) })
-	return page, err
 }

@@ -31,7 +31,7 @@ func (key stubKey) loadStub() declogv1connect.DecisionServiceClient {
 	stub, isFound := sharedStubs.Load(key)
 	if !isFound {
 		stub, _ = sharedStubs.LoadOrStore(key, declogv1connect.NewDecisionServiceClient(rpc.NewHTTPClient(poolTransport{key.maxResponseBytes, new(atomic.Int64)}), "https://"+key.address,
-			rpc.NewClientOptions(), connect.WithReadMaxBytes(key.maxResponseBytes), connect.WithInterceptors(enforcePin(key), connect.UnaryInterceptorFunc(refuseOldValidators), followEpochs(key.address)),
+			rpc.NewClientOptions(), connect.WithReadMaxBytes(key.maxResponseBytes), connect.WithInterceptors(enforcePin(key), connect.UnaryInterceptorFunc(checkValidatorVersion), followEpochs(key.address)),
 		))
 	}
 	return stub.(declogv1connect.DecisionServiceClient)

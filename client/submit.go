@@ -164,8 +164,6 @@ type submission struct {
 	isStored atomic.Bool
 	// needsLookup is set once the proposal may have been sent, or an upload may be refused. A lookup then precedes each upload.
 	needsLookup atomic.Bool
-	// isUncompressed is set once a validator has refused the compressed contents, as one of release 0.3 does.
-	isUncompressed atomic.Bool
 	// deferred is set to proposal once a validator has said that its domain waits.
 	deferred atomic.Pointer[pb.Proposal]
 
@@ -214,9 +212,6 @@ func (s *submission) buildMessage() *pb.SubmitRequest {
 }
 
 func (s *submission) compressMessage(message *pb.SubmitRequest) *pb.SubmitRequest {
-	if s.isUncompressed.Load() {
-		return message
-	}
 	if message.CompressedContents = rpc.CompressContents(s.bundle.Contents); message.CompressedContents != nil {
 		message.Evidence.Contents = nil
 	}
@@ -326,7 +321,6 @@ func (s *submission) sendBundle(ctx context.Context, target *endpoint, current *
 	}
 	message := s.compressMessage(s.buildMessage())
 	message.ScannedRulesId = secrets.RulesID // submitRequest sends nothing that it or a concurrent call has not scanned.
-	isCompressed := message.GetCompressedContents() != nil
 	response, err := target.getService().Submit(rpc.RequestProgress(ctx, func(progress rpc.Progress) {
 		if tracked.phase.Store(s.client.pool.recordProgress(target, progress)); progress == rpc.ProgressStored {
 			s.recordStorage()
@@ -339,9 +333,6 @@ func (s *submission) sendBundle(ctx context.Context, target *endpoint, current *
 	case connect.CodeOf(err) == connect.CodeFailedPrecondition:
 		s.discardSignature()
 		return nil, err
-	case connect.CodeOf(err) == connect.CodeInvalidArgument && isCompressed:
-		s.isUncompressed.Store(true)
-		return s.sendBundle(ctx, target, current)
 	case connect.CodeOf(err) == connect.CodeInvalidArgument:
 		// Attestations are verified only now, because a correct client would pay for it in every call.
 		// The result only improves the text: the proposal may have been decided under an attestor's former key.

@@ -5,10 +5,8 @@ import (
 	"context"
 	"testing"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -32,20 +30,5 @@ func TestValidatorDecodesTheWholeSubmission(t *testing.T) {
 		if !proto.Equal(<-received, request) {
 			t.Errorf("the validator decoded another request than the one with %d contents", len(contents))
 		}
-	}
-}
-
-func TestRefusedCompressionIsNoClaim(t *testing.T) {
-	t.Parallel()
-	c, validators := startCluster(t, newMockLog(), func(_ context.Context, request any, honest func() (any, error)) (any, error) {
-		if submission, _ := request.(*pb.SubmitRequest); submission.GetCompressedContents() != nil {
-			return nil, newMockError(connect.CodeInvalidArgument)
-		}
-		return honest()
-	})
-	request := newRequest("a")
-	request.Bundle = require.Value(bundle.New(append(request.Bundle.ListItems(), bundle.Item{Name: "log", Kind: "note", Content: bytes.Repeat([]byte("a line\n"), 2000)})))
-	if require.Value(c.Submit(newContext(t, testTimeout), request)); countSubmits(validators) != 2 {
-		t.Errorf("the validator received %d uploads, expected a compressed and a plain one", countSubmits(validators))
 	}
 }

@@ -36,5 +36,10 @@ func init() {
 			[]patch{{"internal/server/replica/readqueue.go", " || state.now >= q.busyUntil", ""}},
 			simPackage, "TestReadsDoNotKeepAnIdleLogBusy", "idle log",
 		},
+		mutant{
+			"a client that is too old submits nothing",
+			[]patch{{"internal/net/rpc/version.go", "MinClientVersion = 5", "MinClientVersion = 4"}},
+			"./internal/server/api", "TestEarlierClientIsRefusedBeforeItsProposalIsAdmitted", "expected code invalid_argument",
+		},
 	)
 }

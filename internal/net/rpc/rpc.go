@@ -16,9 +16,6 @@ const EpochHeader = "Declog-Epoch"
 // LogIDHeader names the log that a request is for. It is also in the response to a HEAD request, so that a preflight check can compare its genesis with a peer's.
 const LogIDHeader = "Declog-Log-Id"
 
-// ProtocolVersionHeader is in every response from protocol version 3 on. Earlier versions pass the read barrier for fewer requests.
-const ProtocolVersionHeader = "Declog-Protocol-Version"
-
 // ClockHeader is in the response to GetEpochs from protocol version 5 on. It has the validator's clock, in milliseconds of Unix time.
 const ClockHeader = "Declog-Clock-Ms"
 

@@ -153,6 +153,9 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
+	if err := rpc.CheckVersion(procedure, "client", getClientVersion(request.Header), rpc.MinClientVersion); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err) // Every release takes this code as final, and shows the text.
+	}
 	client := authorized.client
 	checkAccess := func(ctx context.Context) error {
 		current, err := a.authorizeRequest(ctx, publicKey, procedure)

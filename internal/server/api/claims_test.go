@@ -2,10 +2,8 @@ package api_test
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -18,7 +16,6 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
-	"github.com/pilgrim-cloud/declog/internal/net/identity"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
@@ -81,16 +78,11 @@ func TestLyingValidatorCannotPassAWithdrawnClaim(t *testing.T) {
 				}
 				return response, err
 			}))
-		server := httptest.NewUnstartedServer(handlers)
-		identityConfig := require.Value(identity.NewClientConfig(c.ValidatorKeys[0], nil))
-		server.TLS, server.EnableHTTP2 = &tls.Config{Certificates: identityConfig.Certificates}, true
-		server.StartTLS()
-		misled := require.Value(client.New(c.Log, genesistest.ClientName, c.ClientKey, []string{server.Listener.Addr().String()}))
+		misled := require.Value(client.New(c.Log, genesistest.ClientName, c.ClientKey, []string{c.startRelay(t, handlers)}))
 		if err := c.claimChanges(misled, "run", decision); !errors.Is(err, client.ErrVerification) || !strings.Contains(err.Error(), "entry") {
 			t.Errorf("%s: error is %v, expected %v for the entry", name, err, client.ErrVerification)
 		}
 		misled.Close()
-		server.Close()
 	}
 }
 

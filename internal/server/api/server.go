@@ -116,7 +116,8 @@ func NewServer(config Config) *Server {
 	options := connect.WithHandlerOptions(
 		rpc.NewHandlerOptions(),
 		connect.WithReadMaxBytes(int(max(getMaxRequestBytes(config.Log), maxActionRequestBytes))),
-		connect.WithInterceptors(observeHandler(config), connect.UnaryInterceptorFunc(chargeDecodedRequest), connect.UnaryInterceptorFunc(barrier.enforceFreshness)),
+		connect.WithInterceptors(observeHandler(config), connect.UnaryInterceptorFunc(chargeDecodedRequest)),
+		connect.WithInterceptors(refuseUnverifiableAnswers(), connect.UnaryInterceptorFunc(barrier.enforceFreshness)),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(barrier.wrapHandler), attachEpochs(config.Log), attachChains(config)),
 		connect.WithInterceptors(config.Interceptors...),
 	)

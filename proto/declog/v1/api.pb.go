@@ -1016,7 +1016,7 @@ type SearchResponse struct {
 	EndIndex  uint64 `protobuf:"varint,3,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	// If not 0, retention has deleted the entries below this index, and some of them may have matched.
 	FirstRetainedIndex uint64 `protobuf:"varint,4,opt,name=first_retained_index,json=firstRetainedIndex,proto3" json:"first_retained_index,omitempty"`
-	// Repeats the field of the query, which validators before protocol version 3 ignore.
+	// Repeats the field of the query.
 	IncludesUnmatched bool              `protobuf:"varint,5,opt,name=includes_unmatched,json=includesUnmatched,proto3" json:"includes_unmatched,omitempty"`
 	ConsistencyChain  *ConsistencyChain `protobuf:"bytes,15,opt,name=consistency_chain,json=consistencyChain,proto3" json:"consistency_chain,omitempty"`
 	unknownFields     protoimpl.UnknownFields

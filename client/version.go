@@ -1,0 +1,40 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// ErrOldValidator means that more validators than may lie run a release before 0.4. They may have acted on the request.
+var ErrOldValidator = errors.New("validator runs an earlier release")
+
+// checkValidatorVersion is the interceptor that states the client's version, and discards the answers of a validator that is too old.
+func checkValidatorVersion(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		request.Header().Set(rpc.ProtocolVersionHeader, strconv.Itoa(signing.ProtocolVersion))
+		response, err := next(ctx, request)
+		var header http.Header
+		if failure, hasCode := errors.AsType[*connect.Error](err); hasCode && connect.IsWireError(err) {
+			header = failure.Meta()
+		} else if err == nil {
+			header = response.Header()
+		}
+		// A validator of another log states no version.
+		if header == nil || connect.CodeOf(err) == connect.CodeUnavailable {
+			return response, err
+		}
+		version := header.Get(rpc.ProtocolVersionHeader)
+		if err := rpc.CheckVersion(request.Spec().Procedure, "validator", version, rpc.MinValidatorVersion); err != nil {
+			return nil, &unverifiedError{kind: ErrOldValidator, text: fmt.Sprintf("%v, or serve its data with the current release", err)}
+		}
+		return response, err
+	}
+}
