@@ -32,10 +32,8 @@ type statementColumn struct {
 	attempt   *Attempt
 	attemptID *signing.Digest
 	slot      *positionSlot
-	// stagedStatements.stageColumn copies these three fields from the attempt and its proposal, if that takes the votes.
-	admittedAtMs int64
-	stagedNumber uint32
-	isWidened    bool
+	// votedOnNumber is that of the proposal after applyColumn, if it takes the votes.
+	votedOnNumber uint32
 
 	voteCount           uint32
 	storedBy, checkedBy validatorset.Set
@@ -146,14 +144,18 @@ func (c *statementColumns) verifyGroup(group ballot.Group, indexes []uint32) boo
 	return true
 }
 
-func (c *statementColumns) removeBallots() {
+// releaseSlots follows the last addBallot of a block.
+func (c *statementColumns) releaseSlots() {
 	for index := range c.columns {
 		c.columns[index].slot.columnNumber = 0
 	}
-	c.index.RemoveBallots()
 	if len(c.columns) == 0 { // Otherwise an idle log would keep the buffers of its largest ballots.
 		c.index = ballot.Index{}
 	}
+}
+
+func (c *statementColumns) removeBallots() {
+	c.index.RemoveBallots()
 	clear(c.columns)
 	clear(c.verifiedGroups)
 	c.columns, c.votes, c.columnIndexes = c.columns[:0], c.votes[:0], c.columnIndexes[:0]

@@ -45,19 +45,13 @@ func (s *wideningState) getVoteTimeoutMs() int64 {
 // so the budget of any one of them must suffice for the attempt's fallbacks.
 func (a *Attempt) GetIngresses() validatorset.Set { return a.ingresses }
 
-// timedVote is a vote on an attempt that was admitted at admittedAtMs.
-type timedVote struct {
-	validator    int
-	admittedAtMs int64
-}
-
 // measuresLatencyOf is false for the validators that a widening has added, because they started later.
 func (s *stage) measuresLatencyOf(validator int) bool {
 	return s.widenedAtMs == 0 || s.panel.Members.Contains(validator)
 }
 
-func (l *Ledger) recordVoteLatency(vote timedVote) {
-	sumMs, latencyMs := &l.validators[vote.validator].voteLatencySumMs, l.evidenceMs-vote.admittedAtMs
+func (l *Ledger) recordVoteLatency(validator int, admittedAtMs int64) {
+	sumMs, latencyMs := &l.validators[validator].voteLatencySumMs, l.evidenceMs-admittedAtMs
 	if *sumMs == 0 {
 		*sumMs = voteLatencyWindow * latencyMs
 	}
@@ -104,7 +98,6 @@ func (l *Ledger) listAttemptsAfterIdle() (attempts []*Attempt, idleMs int64) {
 // postponeAdmissions keeps evidenceTimers sorted, because no attempt was admitted later than these.
 func (l *Ledger) postponeAdmissions(attempts []*Attempt, delayMs int64) {
 	for _, attempt := range attempts {
-		l.preparedBatch = nil // Its staged votes have the old times.
 		attempt.admittedAtMs += delayMs
 		attempt.evidenceTimer.moveTo(&l.evidenceTimers, attempt)
 	}

@@ -112,10 +112,10 @@ type ledgerState struct {
 	changed []*proposal
 	writer  wire.Writer
 
-	// Prepare writes the following fields. preparedBatch is the batch whose statements it has staged on the current state, or nil.
+	// Prepare writes the following fields. preparedBatch is the batch whose statements it has transposed on the current state, or nil.
 	preparedBatch   *Batch
 	newestAvailable newestAvailable
-	staged          stagedStatements
+	statements      blockStatements
 	authenticity    authenticityCache
 	// previousState is the result of prepareSnapshot.
 	previousState  *encodedState
@@ -146,6 +146,9 @@ type Result struct {
 	Snapshot *Snapshot
 }
 
+// maxSpareEntries exceeds the decisions of a typical block.
+const maxSpareEntries = 256
+
 // UnknownIngress is the Ingress of an attempt whose ballot has an invalid signature.
 const UnknownIngress = -1
 
@@ -168,7 +171,7 @@ func New(log *genesis.Log) *Ledger {
 		decidedKeys:       newDigestWindow(log.Parameters.GetMaxProposalLifetimeMs()),
 		cooldown:          cooldown{exact: newDigestWindow(log.Parameters.GetCooldownMs())},
 		positions:         newPositionTable(),
-		staged:            stagedStatements{columns: statementColumns{verifiedGroups: map[signing.Digest][]uint32{}}},
+		statements:        blockStatements{statementColumns: statementColumns{verifiedGroups: map[signing.Digest][]uint32{}}},
 		outage:            outageState{reports: make([]validatorset.Set, len(log.Validators)), blocking: drift.Scores{}},
 		throttle:          restoreThrottle(nil),
 		proposals:         map[signing.Digest]*proposal{},
@@ -191,10 +194,10 @@ func (l *Ledger) Prepare(height uint64, batch *Batch) {
 	l.writerMutex.Lock()
 	defer l.writerMutex.Unlock()
 	if l.legacy == nil && height == l.checkpoint.GetHeight()+1 {
-		l.stageStatements(batch)
+		l.transposeStatements(batch)
 		l.verifyRivals(batch)
 		l.spareProposals.reserveValues(len(batch.Attempts))
-		l.spareEntries.reserveValues(len(l.staged.votes))
+		l.spareEntries.reserveValues(min(len(l.pending), maxSpareEntries))
 		l.prepareSnapshot()
 		l.preparedBatch = batch
 	}
@@ -250,9 +253,8 @@ func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	l.markUpgradeSequence()
 	l.applyActions(batch)
 	l.updateOutages(l.timeMs - previousTimeMs)
-	// The steps above change a pending proposal only together with an entry or a closed attempt.
-	if l.preparedBatch != batch || previousVersion < l.getRulesVersion() || len(result.Entries) > 0 || len(result.Closed) > 0 {
-		l.stageStatements(batch)
+	if l.preparedBatch != batch || len(result.Closed) > 0 { // The columns point to the attempts that were pending.
+		l.transposeStatements(batch)
 	}
 	l.admitRationales(batch, l.steadyMs-previousSteadyMs)
 	l.applyStatements()

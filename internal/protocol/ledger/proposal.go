@@ -15,8 +15,6 @@ type Attempt struct {
 	isAvailable bool
 	// isVerified is set if the ledger itself has found the attempt authentic.
 	isVerified bool
-	// stagedNumber is one more than the index in stagedStatements.attempts, or 0. Ledger.writerMutex guards it.
-	stagedNumber uint32
 	// admittedAtMs is by the evidence clock.
 	admittedAtMs        int64
 	StoredBy, CheckedBy validatorset.Set
@@ -90,9 +88,9 @@ type proposal struct {
 	bypassReason pb.EscalationReason
 	// abortReason is set if governance made the proposal escalate, whatever its votes, after its admission.
 	abortReason pb.EscalationReason
-	// stagedNumber is one more than the index in stagedStatements.votes, or 0. Ledger.writerMutex guards it.
-	stagedNumber uint32
-	votes        voteTable
+	// votedOnNumber is one more than the index in blockStatements.votedOn, or 0.
+	votedOnNumber uint32
+	votes         voteTable
 
 	// available is the attempt that became available first, at availableAtMs by the domain's vote clock.
 	// Widening resets that time.

@@ -8,83 +8,73 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// stagedStatements holds what a block's statements make of the attempts and vote tables. Staging writes nothing
-// that a reader of the ledger sees, so it can run concurrently with readers, and before the block is certified.
-type stagedStatements struct {
-	attempts   []stagedAttempt
-	votes      []stagedVotes
-	timedVotes []timedVote
-	// rows backs those citation tables in votes that fit in the memory of their proposals.
-	rows []byte
-	// hasFurtherObjections is the rule under which the statements were staged.
-	hasFurtherObjections bool
+// typicalRowsBytes holds the citation rows of most proposals.
+const typicalRowsBytes = 256
 
-	// The remaining fields are buffers of stageStatements.
-	columns      statementColumns
+// blockStatements holds the statements of one block. Their columns write nothing that a reader of the ledger sees,
+// so Prepare can build them. applyStatements then updates each attempt and vote table in place.
+type blockStatements struct {
+	statementColumns
+
+	// The remaining fields are buffers of applyStatements.
+	acknowledged []*Attempt
+	votedOn      []proposalVotes
 	voteIndexes  []uint32
-	workingRows  []byte
 	rowCache     rowCache
 	preloadedSum uint64
 }
 
-type stagedAttempt struct {
-	attempt             *Attempt
-	storedBy, checkedBy validatorset.Set
-}
-
-type stagedVotes struct {
-	proposal *proposal
-	// The proposal's votes are voteCount elements of stagedStatements.voteIndexes that end at voteEnd.
+// proposalVotes names voteCount elements of blockStatements.voteIndexes that end at voteEnd.
+type proposalVotes struct {
+	proposal           *proposal
 	voteCount, voteEnd uint32
-	// isChanged is set if the statements can affect the proposal's evaluation.
-	isChanged bool
-	table     voteTable
-	// refutations and notices stay outside the table, because their effect depends on the block's version.
-	refutations                  []refutation
-	retryNotices, failureNotices validatorset.Set
 }
 
-func (s *stagedVotes) fitsProposal() bool { return len(s.table.rows) <= cap(s.proposal.votes.rows) }
-
-// stageStatements replaces l.staged with the effects of the batch's validly signed ballots.
-func (l *Ledger) stageStatements(batch *Batch) {
-	s := &l.staged
-	s.discardChanges()
-	s.hasFurtherObjections = l.getRules().HasFurtherObjections
+// transposeStatements replaces the columns with those of the batch's validly signed ballots.
+func (l *Ledger) transposeStatements(batch *Batch) {
+	s := &l.statements
+	s.removeBallots()
 	for index := range batch.Ballots {
 		if record := &batch.Ballots[index]; record.IsValid {
-			s.columns.addBallot(record, &l.positions, l.attempts)
+			s.addBallot(record, &l.positions, l.attempts)
 		}
 	}
-	s.preloadState()
-	for index := range s.columns.columns {
-		if column := &s.columns.columns[index]; column.attempt != nil {
-			s.stageColumn(column)
-		}
-	}
-	s.sortVotes()
-	for index := range s.votes {
-		s.tallyVotes(&s.votes[index])
-	}
-	for index := range s.attempts {
-		s.attempts[index].attempt.stagedNumber = 0
-	}
-	s.columns.removeBallots()
+	s.releaseSlots()
 }
 
-// preloadState loads the memory that staging will read. The loads of one loop do not depend on each other, so their
-// cache misses overlap. Go has no prefetch instruction, and the sum keeps the compiler from removing them.
-func (s *stagedStatements) preloadState() {
-	const cacheLineBytes = 64
-	var sum uint64
-	for index := range s.columns.columns {
-		if attempt := s.columns.columns[index].attempt; attempt != nil {
-			p := attempt.proposal
-			sum += uint64(p.stagedNumber) + p.votes.endorsedBy[0] + uint64(len(p.votes.rows)) + uint64(p.widenedAtMs)
+// applyStatements follows transposeStatements.
+func (l *Ledger) applyStatements() {
+	s := &l.statements
+	s.preloadState()
+	for index := range s.columns {
+		if column := &s.columns[index]; column.attempt != nil {
+			s.applyColumn(column)
 		}
 	}
-	for index := range s.columns.columns {
-		if column := &s.columns.columns[index]; column.voteCount > 0 {
+	l.markAcknowledged(s.acknowledged)
+	l.sortVotes()
+	for index := range s.votedOn {
+		votes := &s.votedOn[index]
+		l.tallyVotes(votes.proposal, s.voteIndexes[votes.voteEnd-votes.voteCount:votes.voteEnd])
+	}
+	clear(s.acknowledged)
+	clear(s.votedOn)
+	s.acknowledged, s.votedOn = s.acknowledged[:0], s.votedOn[:0]
+	s.removeBallots()
+}
+
+// preloadState loads the memory that the statements will change. The loads of one loop do not depend on each other, so their
+// cache misses overlap. Go has no prefetch instruction, and the sum keeps the compiler from removing them.
+func (s *blockStatements) preloadState() {
+	const cacheLineBytes = 64
+	var sum uint64
+	for index := range s.columns {
+		if attempt := s.columns[index].attempt; attempt != nil {
+			sum += attempt.proposal.preloadVerdicts() + uint64(len(attempt.proposal.votes.rows)) + uint64(attempt.proposal.widenedAtMs)
+		}
+	}
+	for index := range s.columns {
+		if column := &s.columns[index]; column.voteCount > 0 {
 			for rows, start := column.attempt.proposal.votes.rows, 0; start < len(rows); start += cacheLineBytes {
 				sum += uint64(rows[start])
 			}
@@ -93,113 +83,48 @@ func (s *stagedStatements) preloadState() {
 	s.preloadedSum = sum
 }
 
+// preloadVerdicts reads each cache line that counting a vote needs.
+func (p *proposal) preloadVerdicts() uint64 {
+	t := &p.votes
+	return uint64(p.votedOnNumber) + t.endorsedBy[0] + uint64(len(t.abstentions)) + t.deferred.endorsedBy[0] +
+		uint64(len(t.deferred.attachments))
+}
+
 // preloadVotes is preloadState for one proposal's votes, which are spread over the block.
-func (s *stagedStatements) preloadVotes(indexes []uint32) {
+func (s *blockStatements) preloadVotes(indexes []uint32) {
 	var sum uint64
 	for _, index := range indexes {
-		if citations := s.columns.index.GetCitations(&s.columns.votes[index].IndexedVote); len(citations) > 0 {
+		if citations := s.index.GetCitations(&s.votes[index].IndexedVote); len(citations) > 0 {
 			sum += uint64(citations[len(citations)-1])
 		}
 	}
 	s.preloadedSum = sum
 }
 
-// stageColumn merges a column with those of other positions of its attempt, and of other attempts of its proposal.
-func (s *stagedStatements) stageColumn(column *statementColumn) {
+// applyColumn applies a column's acknowledgements, and adds its votes to those on other positions and attempts of its proposal.
+func (s *blockStatements) applyColumn(column *statementColumn) {
 	attempt, p := column.attempt, column.attempt.proposal
 	if !column.storedBy.IsEmpty() || !column.checkedBy.IsEmpty() {
-		if attempt.stagedNumber == 0 {
-			s.attempts = append(s.attempts, stagedAttempt{attempt: attempt, storedBy: attempt.StoredBy, checkedBy: attempt.CheckedBy})
-			attempt.stagedNumber = uint32(len(s.attempts))
-		}
-		staged := &s.attempts[attempt.stagedNumber-1]
-		staged.storedBy.AddAll(&column.storedBy)
-		staged.checkedBy.AddAll(&column.checkedBy)
+		attempt.StoredBy.AddAll(&column.storedBy)
+		attempt.CheckedBy.AddAll(&column.checkedBy)
+		s.acknowledged = append(s.acknowledged, attempt)
 	}
 	if column.voteCount > 0 && p.recordsVotes() {
-		if p.stagedNumber == 0 {
-			s.votes = append(s.votes, stagedVotes{proposal: p})
-			p.stagedNumber = uint32(len(s.votes))
+		if p.votedOnNumber == 0 {
+			s.votedOn = append(s.votedOn, proposalVotes{proposal: p})
+			p.votedOnNumber = uint32(len(s.votedOn))
 		}
-		s.votes[p.stagedNumber-1].voteCount += column.voteCount
-		column.stagedNumber, column.admittedAtMs, column.isWidened = p.stagedNumber, attempt.admittedAtMs, p.widenedAtMs != 0
+		s.votedOn[p.votedOnNumber-1].voteCount += column.voteCount
+		column.votedOnNumber = p.votedOnNumber
 	}
 }
 
-// sortVotes is a counting sort of the votes by proposal, which keeps the order of the block.
-func (s *stagedStatements) sortVotes() {
-	var voteCount uint32
-	for index := range s.votes {
-		s.votes[index].voteEnd = voteCount
-		voteCount += s.votes[index].voteCount
-	}
-	s.voteIndexes = slices.Grow(s.voteIndexes[:0], int(voteCount))[:voteCount]
-	for index := range s.columns.votes {
-		vote := &s.columns.votes[index]
-		column := &s.columns.columns[vote.columnIndex]
-		if column.stagedNumber == 0 {
-			continue
-		}
-		staged := &s.votes[column.stagedNumber-1]
-		s.voteIndexes[staged.voteEnd] = uint32(index)
-		staged.voteEnd++
-		isJudged := vote.GetVerdict() != pb.Verdict_VERDICT_UNSPECIFIED && !staged.proposal.hasObjectionCheck()
-		isRepeated := staged.proposal.votes.deferred.hasFinalVerdict(int(vote.validator))
-		if isJudged && !isRepeated && (!column.isWidened || staged.proposal.measuresLatencyOf(int(vote.validator))) {
-			s.timedVotes = append(s.timedVotes, timedVote{validator: int(vote.validator), admittedAtMs: column.admittedAtMs})
-		}
-	}
-}
-
-// tallyVotes applies a proposal's votes to a copy of its table.
-func (s *stagedStatements) tallyVotes(staged *stagedVotes) {
-	table := &staged.table
-	*table, staged.proposal.stagedNumber = staged.proposal.votes, 0
-	table.rows, table.abstentions = append(s.workingRows[:0], table.rows...), slices.Clone(table.abstentions)
-	table.deferred.abstentions, table.deferred.attachments = slices.Clone(table.deferred.abstentions), slices.Clone(table.deferred.attachments)
-	clear(s.rowCache.citations[:])
-	indexes := s.voteIndexes[staged.voteEnd-staged.voteCount : staged.voteEnd]
-	s.preloadVotes(indexes)
-	for _, index := range indexes {
-		vote := &s.columns.votes[index]
-		if table.applyVote(vote, &s.columns.index, &s.rowCache, s.hasFurtherObjections) {
-			staged.isChanged = true
-		}
-		for _, confirmation := range s.columns.index.GetConfirmations(&vote.IndexedVote) {
-			if rejecter, isRefutation := s.columns.index.ParseRefutation(confirmation); isRefutation {
-				staged.refutations = mergeRefutation(staged.refutations, refutation{rejecter: rejecter, refutedBy: validatorset.New(int(vote.validator))})
-			} else if s.columns.index.IsRetryNotice(confirmation) {
-				staged.retryNotices.Add(int(vote.validator))
-			} else if s.columns.index.IsFailureNotice(confirmation) {
-				staged.failureNotices.Add(int(vote.validator))
-			}
-		}
-	}
-	if s.workingRows = table.rows; staged.fitsProposal() {
-		s.rows = append(s.rows, table.rows...)
-		table.rows = s.rows[len(s.rows)-len(table.rows):]
-	} else {
-		table.rows = slices.Clone(table.rows)
-	}
-}
-
-func (s *stagedStatements) discardChanges() {
-	clear(s.attempts)
-	clear(s.votes)
-	s.attempts, s.votes, s.timedVotes, s.rows = s.attempts[:0], s.votes[:0], s.timedVotes[:0], s.rows[:0]
-}
-
-// applyStatements makes the staged changes visible.
-func (l *Ledger) applyStatements() {
-	l.result.Available = make([]signing.Digest, 0, len(l.staged.attempts))
-	for index := range l.staged.attempts {
-		staged := &l.staged.attempts[index]
-		staged.attempt.StoredBy, staged.attempt.CheckedBy = staged.storedBy, staged.checkedBy
-	}
+func (l *Ledger) markAcknowledged(acknowledged []*Attempt) {
+	l.result.Available = make([]signing.Digest, 0, len(acknowledged))
 	openedCount := 0
-	for index := range l.staged.attempts {
+	for _, changed := range acknowledged {
 		// Of the attempts that become available together, the oldest counts as the first, because it is the one being judged.
-		for _, attempt := range l.staged.attempts[index].attempt.proposal.attempts {
+		for _, attempt := range changed.proposal.attempts {
 			if !attempt.isAvailable && l.hasDurableEvidence(&attempt.StoredBy, &attempt.CheckedBy) {
 				if l.markAvailable(attempt); attempt.proposal.available == attempt && attempt.NeedsVotes() {
 					openedCount++
@@ -208,32 +133,81 @@ func (l *Ledger) applyStatements() {
 		}
 	}
 	l.grantRationaleBytes(openedCount)
-	for index := range l.staged.votes {
-		staged := &l.staged.votes[index]
-		p := staged.proposal
-		if staged.isChanged {
+}
+
+// sortVotes is a counting sort of the votes by proposal, which keeps the order of the block. It also records their latencies.
+func (l *Ledger) sortVotes() {
+	s := &l.statements
+	var voteCount uint32
+	for index := range s.votedOn {
+		s.votedOn[index].voteEnd = voteCount
+		voteCount += s.votedOn[index].voteCount
+	}
+	s.voteIndexes = slices.Grow(s.voteIndexes[:0], int(voteCount))[:voteCount]
+	for index := range s.votes {
+		vote := &s.votes[index]
+		column := &s.columns[vote.columnIndex]
+		if column.votedOnNumber == 0 {
+			continue
+		}
+		votes, validator := &s.votedOn[column.votedOnNumber-1], int(vote.validator)
+		s.voteIndexes[votes.voteEnd] = uint32(index)
+		votes.voteEnd++
+		if p := votes.proposal; vote.GetVerdict() != pb.Verdict_VERDICT_UNSPECIFIED && !p.hasObjectionCheck() &&
+			!p.votes.deferred.hasFinalVerdict(validator) && p.measuresLatencyOf(validator) {
+			l.recordVoteLatency(validator, column.attempt.admittedAtMs)
+		}
+	}
+}
+
+// tallyVotes applies the elements of blockStatements.votes at indexes.
+func (l *Ledger) tallyVotes(p *proposal, indexes []uint32) {
+	s, table, rules := &l.statements, &p.votes, l.getRules()
+	previousRowsBytes, previousDeferred := len(table.rows), table.deferred.getFinalVoters()
+	if p.votedOnNumber = 0; table.rows == nil {
+		table.rows = make([]byte, 0, typicalRowsBytes)
+	}
+	clear(s.rowCache.citations[:])
+	s.preloadVotes(indexes)
+	hasConfirmations := false
+	for _, index := range indexes {
+		vote := &s.votes[index]
+		if table.applyVote(vote, &s.index, &s.rowCache, rules.HasFurtherObjections) {
 			l.markChanged(p)
 		}
-		if len(staged.table.rows) > len(p.votes.rows) && p.confirmAtMs != 0 {
-			l.setConfirmationTimer(p, min(p.confirmAtMs, l.steadyMs+confirmationDelayMs))
-		}
-		if staged.fitsProposal() {
-			staged.table.rows = append(p.votes.rows[:0], staged.table.rows...)
-		}
-		if deferred := &staged.table.deferred; !deferred.getFinalVoters().Subtract(p.votes.deferred.getFinalVoters()).IsEmpty() {
-			deferred.awaitedUntilMs = p.domain.voteMs + deferralGraceMs
-		}
-		p.votes = staged.table
-		l.attachVotes(p)
-		l.applyRefutations(p, staged.refutations)
-		if l.getRules().ExtendsBacklogs {
-			l.applyNotices(p, &staged.retryNotices, &staged.failureNotices)
+		hasConfirmations = hasConfirmations || len(s.index.GetConfirmations(&vote.IndexedVote)) > 0
+	}
+	if len(table.rows) > previousRowsBytes && p.confirmAtMs != 0 {
+		l.setConfirmationTimer(p, min(p.confirmAtMs, l.steadyMs+confirmationDelayMs))
+	}
+	if !table.deferred.getFinalVoters().Subtract(previousDeferred).IsEmpty() {
+		table.deferred.awaitedUntilMs = p.domain.voteMs + deferralGraceMs
+	}
+	if l.attachVotes(p); hasConfirmations {
+		l.applyItemlessConfirmations(p, indexes)
+	}
+}
+
+// applyItemlessConfirmations applies the refutations and notices among the statements of tallyVotes.
+func (l *Ledger) applyItemlessConfirmations(p *proposal, indexes []uint32) {
+	s := &l.statements
+	var refutations []refutation
+	var retryNotices, failureNotices validatorset.Set
+	for _, index := range indexes {
+		validator := int(s.votes[index].validator)
+		for _, confirmation := range s.index.GetConfirmations(&s.votes[index].IndexedVote) {
+			if rejecter, isRefutation := s.index.ParseRefutation(confirmation); isRefutation {
+				refutations = mergeRefutation(refutations, refutation{rejecter: rejecter, refutedBy: validatorset.New(validator)})
+			} else if s.index.IsRetryNotice(confirmation) {
+				retryNotices.Add(validator)
+			} else if s.index.IsFailureNotice(confirmation) {
+				failureNotices.Add(validator)
+			}
 		}
 	}
-	for _, vote := range l.staged.timedVotes {
-		l.recordVoteLatency(vote)
+	if l.applyRefutations(p, refutations); l.getRules().ExtendsBacklogs {
+		l.applyNotices(p, &retryNotices, &failureNotices)
 	}
-	l.staged.discardChanges()
 }
 
 func (l *Ledger) hasDurableEvidence(storedBy, checkedBy *validatorset.Set) bool {

@@ -12,6 +12,6 @@ const version6 = 6
 func (l *Ledger) getRulesVersion() uint32 { return max(l.header.GetVersion(), version2) }
 
 // getRules returns the rules of getRulesVersion. Prepare runs before the block's header is known,
-// so the first block of a version is staged again, and verifyRivals, encodeParts and the decoding of a batch must not depend on the result.
+// so transposeStatements, verifyRivals, encodeParts and the decoding of a batch must not depend on the result.
 // For the same reason, a field that a version adds to the snapshot must stay zero until a block of that version sets it.
 func (l *Ledger) getRules() *rules.Rules { return rules.GetRules(l.getRulesVersion()) }
