@@ -34,6 +34,8 @@ type statementColumn struct {
 	slot      *positionSlot
 	// votedOnNumber is that of the proposal after applyColumn, if it takes the votes.
 	votedOnNumber uint32
+	// admittedAtMs is that of the attempt.
+	admittedAtMs int64
 
 	voteCount           uint32
 	storedBy, checkedBy validatorset.Set
@@ -46,6 +48,8 @@ type columnVote struct {
 	validator   uint16
 	// ordinal is that of the batch of rationales for which the vote waits, or 0.
 	ordinal uint16
+	// isTimed is set by tallyVotes if the vote counts toward its validator's latency.
+	isTimed bool
 }
 
 // addBallot takes each group whose positions name the attempts that the validator signed over.

@@ -24,6 +24,8 @@ type deferredVotes struct {
 	attachments []attachment
 	// awaitedUntilMs is the vote clock's time until which the newest of the votes extends the deadline.
 	awaitedUntilMs int64
+	// firstAttachment spares most proposals an allocation, and each vote a cache miss.
+	firstAttachment [1]attachment
 }
 
 // deferralGraceMs exceeds the 2 s after which an author repeats a vote with its ciphertext, and the time to order that.
@@ -64,6 +66,9 @@ func (d *deferredVotes) attachVote(validator int, ordinal uint16) {
 	index := len(d.attachments) - 1
 	for index >= 0 && (d.attachments[index].height != 0 || d.attachments[index].ordinal != ordinal) {
 		index--
+	}
+	if len(d.attachments) == 0 {
+		d.attachments = d.firstAttachment[:0]
 	}
 	if index < 0 {
 		index, d.attachments = len(d.attachments), append(d.attachments, attachment{ordinal: ordinal})
@@ -179,21 +184,36 @@ func (d *deferredVotes) hasAttachment(height uint64) bool {
 
 // releaseVotes detaches the votes from the block's batches of authors with this ordinal, and with isDurable makes them count.
 func (l *Ledger) releaseVotes(block *rationaleBlock, ordinal uint16, authors validatorset.Set, isDurable bool) {
-	block.proposals = slices.DeleteFunc(block.proposals, func(p *proposal) bool {
-		d := &p.votes.deferred
-		index := slices.IndexFunc(d.attachments, func(a attachment) bool { return a.height == block.height && a.ordinal == ordinal })
-		switch {
-		case index < 0:
-		case !isDurable:
-			d.attachments[index].voters = d.attachments[index].voters.Subtract(authors)
-			d.detachVotes(validatorset.Set{})
-		default:
-			if voters := d.attachments[index].voters.Intersect(authors); !voters.IsEmpty() && p.votes.countDeferred(voters) {
-				l.markChanged(p)
+	kept := block.proposals[:0]
+	for proposals := range slices.Chunk(block.proposals, preloadCount) {
+		var sum uint64
+		for _, p := range proposals {
+			sum += p.votes.preloadVerdicts()
+		}
+		l.statements.preloadedSum = sum
+		for _, p := range proposals {
+			if l.releaseVotesOn(p, attachment{block.height, ordinal, authors}, isDurable); p.votes.deferred.hasAttachment(block.height) {
+				kept = append(kept, p)
 			}
 		}
-		return !d.hasAttachment(block.height)
-	})
+	}
+	clear(block.proposals[len(kept):])
+	block.proposals = kept
+}
+
+func (l *Ledger) releaseVotesOn(p *proposal, released attachment, isDurable bool) {
+	d := &p.votes.deferred
+	index := slices.IndexFunc(d.attachments, func(a attachment) bool { return a.height == released.height && a.ordinal == released.ordinal })
+	switch {
+	case index < 0:
+	case !isDurable:
+		d.attachments[index].voters = d.attachments[index].voters.Subtract(released.voters)
+		d.detachVotes(validatorset.Set{})
+	default:
+		if voters := d.attachments[index].voters.Intersect(released.voters); !voters.IsEmpty() && p.votes.countDeferred(voters) {
+			l.markChanged(p)
+		}
+	}
 }
 
 // restoreDeferredVotes must follow restoreRationaleBlocks.

@@ -83,14 +83,20 @@ func identifyProposal(source *pb.Proposal, encodedProposal, encodedChange []byte
 // A forged attempt or the end of the epoch can remove a proposal without an entry. A retry replaces one that is not available
 // if it has expired or its configuration is no longer in force.
 type proposal struct {
+	// The fields up to votes are those that each vote reads.
 	isChanged, isCanary bool
+	// isBeyondAttemptLimit is set if the votes can only refuse the proposal. With a bypassReason, they are those of an objection check.
+	isBeyondAttemptLimit bool
 	// bypassReason is set if the proposal escalates, once it is available, without votes.
 	bypassReason pb.EscalationReason
 	// abortReason is set if governance made the proposal escalate, whatever its votes, after its admission.
 	abortReason pb.EscalationReason
 	// votedOnNumber is one more than the index in blockStatements.votedOn, or 0.
 	votedOnNumber uint32
-	votes         voteTable
+	// domain is nil if the change matches no single domain.
+	domain *domain
+	stage
+	votes voteTable
 
 	// available is the attempt that became available first, at availableAtMs by the domain's vote clock.
 	// Widening resets that time.
@@ -98,8 +104,6 @@ type proposal struct {
 	availableAtMs int64
 	// configuration was in force at the admission.
 	configuration *configuration
-	// domain is nil if the change matches no single domain.
-	domain *domain
 	// confirmAtMs is the steady clock's time for the next confirmation request, or 0 if none is scheduled.
 	confirmAtMs                    int64
 	confirmationTimer, expiryTimer timerNumber
@@ -113,11 +117,8 @@ type proposal struct {
 	failureNotices validatorset.Set
 	// graceEndMs is the vote clock's time until which absent validators count toward the backlog, after that clock has stopped; or 0.
 	graceEndMs int64
-	// isBeyondAttemptLimit is set if the votes can only refuse the proposal. With a bypassReason, they are those of an objection check.
-	isBeyondAttemptLimit bool
 	// extraWaitMs counts toward a canary's wait for votes, in addition to the time of the vote clock.
 	extraWaitMs int64
-	stage
 
 	identity
 	// signed is the admitted signature with the earliest expiry, and encodedSigned its encoding.

@@ -8,8 +8,12 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// typicalRowsBytes holds the citation rows of most proposals.
-const typicalRowsBytes = 256
+const (
+	// typicalRowsBytes holds the citation rows of most proposals.
+	typicalRowsBytes = 256
+	// preloadCount proposals fit in the first-level cache. With slow judges, a block changes thousands by one vote each.
+	preloadCount = 32
+)
 
 // blockStatements holds the statements of one block. Their columns write nothing that a reader of the ledger sees,
 // so Prepare can build them. applyStatements then updates each attempt and vote table in place.
@@ -45,17 +49,26 @@ func (l *Ledger) transposeStatements(batch *Batch) {
 // applyStatements follows transposeStatements.
 func (l *Ledger) applyStatements() {
 	s := &l.statements
-	s.preloadState()
-	for index := range s.columns {
-		if column := &s.columns[index]; column.attempt != nil {
-			s.applyColumn(column)
+	for columns := range slices.Chunk(s.columns, preloadCount) {
+		s.preloadAttempts(columns)
+		for index := range columns {
+			if column := &columns[index]; column.attempt != nil {
+				s.applyColumn(column)
+			}
 		}
 	}
 	l.markAcknowledged(s.acknowledged)
-	l.sortVotes()
-	for index := range s.votedOn {
-		votes := &s.votedOn[index]
-		l.tallyVotes(votes.proposal, s.voteIndexes[votes.voteEnd-votes.voteCount:votes.voteEnd])
+	s.sortVotes()
+	for votedOn := range slices.Chunk(s.votedOn, preloadCount) {
+		s.preloadTables(votedOn)
+		for _, votes := range votedOn {
+			l.tallyVotes(votes.proposal, s.voteIndexes[votes.voteEnd-votes.voteCount:votes.voteEnd])
+		}
+	}
+	for index := range s.votes { // A moving average depends on the order.
+		if vote := &s.votes[index]; vote.isTimed {
+			l.recordVoteLatency(int(vote.validator), s.columns[vote.columnIndex].admittedAtMs)
+		}
 	}
 	clear(s.acknowledged)
 	clear(s.votedOn)
@@ -63,34 +76,40 @@ func (l *Ledger) applyStatements() {
 	s.removeBallots()
 }
 
-// preloadState loads the memory that the statements will change. The loads of one loop do not depend on each other, so their
+// preloadAttempts loads the memory that applyColumn reads. The loads of one loop do not depend on each other, so their
 // cache misses overlap. Go has no prefetch instruction, and the sum keeps the compiler from removing them.
-func (s *blockStatements) preloadState() {
-	const cacheLineBytes = 64
+func (s *blockStatements) preloadAttempts(columns []statementColumn) {
 	var sum uint64
-	for index := range s.columns {
-		if attempt := s.columns[index].attempt; attempt != nil {
-			sum += attempt.proposal.preloadVerdicts() + uint64(len(attempt.proposal.votes.rows)) + uint64(attempt.proposal.widenedAtMs)
+	for index := range columns {
+		if attempt := columns[index].attempt; attempt != nil {
+			sum += uint64(attempt.proposal.votedOnNumber)
 		}
 	}
-	for index := range s.columns {
-		if column := &s.columns[index]; column.voteCount > 0 {
-			for rows, start := column.attempt.proposal.votes.rows, 0; start < len(rows); start += cacheLineBytes {
-				sum += uint64(rows[start])
-			}
+	s.preloadedSum = sum
+}
+
+// preloadTables is preloadAttempts for tallyVotes.
+func (s *blockStatements) preloadTables(votedOn []proposalVotes) {
+	const cacheLineBytes = 64
+	var sum uint64
+	for _, votes := range votedOn {
+		sum += votes.proposal.votes.preloadVerdicts()
+	}
+	for _, votes := range votedOn {
+		for rows, start := votes.proposal.votes.rows, 0; start < len(rows); start += cacheLineBytes {
+			sum += uint64(rows[start])
 		}
 	}
 	s.preloadedSum = sum
 }
 
 // preloadVerdicts reads each cache line that counting a vote needs.
-func (p *proposal) preloadVerdicts() uint64 {
-	t := &p.votes
-	return uint64(p.votedOnNumber) + t.endorsedBy[0] + uint64(len(t.abstentions)) + t.deferred.endorsedBy[0] +
-		uint64(len(t.deferred.attachments))
+func (t *voteTable) preloadVerdicts() uint64 {
+	return uint64(t.irrelevantCount) + t.endorsedBy[0] + uint64(len(t.abstentions)) + t.deferred.endorsedBy[0] +
+		uint64(len(t.deferred.abstentions)) + t.deferred.firstAttachment[0].voters[0]
 }
 
-// preloadVotes is preloadState for one proposal's votes, which are spread over the block.
+// preloadVotes is preloadAttempts for one proposal's votes, which are spread over the block.
 func (s *blockStatements) preloadVotes(indexes []uint32) {
 	var sum uint64
 	for _, index := range indexes {
@@ -115,7 +134,7 @@ func (s *blockStatements) applyColumn(column *statementColumn) {
 			p.votedOnNumber = uint32(len(s.votedOn))
 		}
 		s.votedOn[p.votedOnNumber-1].voteCount += column.voteCount
-		column.votedOnNumber = p.votedOnNumber
+		column.votedOnNumber, column.admittedAtMs = p.votedOnNumber, attempt.admittedAtMs
 	}
 }
 
@@ -135,9 +154,8 @@ func (l *Ledger) markAcknowledged(acknowledged []*Attempt) {
 	l.grantRationaleBytes(openedCount)
 }
 
-// sortVotes is a counting sort of the votes by proposal, which keeps the order of the block. It also records their latencies.
-func (l *Ledger) sortVotes() {
-	s := &l.statements
+// sortVotes is a counting sort of the votes by proposal, which keeps the order of the block.
+func (s *blockStatements) sortVotes() {
 	var voteCount uint32
 	for index := range s.votedOn {
 		s.votedOn[index].voteEnd = voteCount
@@ -145,17 +163,10 @@ func (l *Ledger) sortVotes() {
 	}
 	s.voteIndexes = slices.Grow(s.voteIndexes[:0], int(voteCount))[:voteCount]
 	for index := range s.votes {
-		vote := &s.votes[index]
-		column := &s.columns[vote.columnIndex]
-		if column.votedOnNumber == 0 {
-			continue
-		}
-		votes, validator := &s.votedOn[column.votedOnNumber-1], int(vote.validator)
-		s.voteIndexes[votes.voteEnd] = uint32(index)
-		votes.voteEnd++
-		if p := votes.proposal; vote.GetVerdict() != pb.Verdict_VERDICT_UNSPECIFIED && !p.hasObjectionCheck() &&
-			!p.votes.deferred.hasFinalVerdict(validator) && p.measuresLatencyOf(validator) {
-			l.recordVoteLatency(validator, column.attempt.admittedAtMs)
+		if number := s.columns[s.votes[index].columnIndex].votedOnNumber; number != 0 {
+			votes := &s.votedOn[number-1]
+			s.voteIndexes[votes.voteEnd] = uint32(index)
+			votes.voteEnd++
 		}
 	}
 }
@@ -172,6 +183,8 @@ func (l *Ledger) tallyVotes(p *proposal, indexes []uint32) {
 	hasConfirmations := false
 	for _, index := range indexes {
 		vote := &s.votes[index]
+		vote.isTimed = vote.GetVerdict() != pb.Verdict_VERDICT_UNSPECIFIED && !p.hasObjectionCheck() &&
+			!previousDeferred.Contains(int(vote.validator)) && p.measuresLatencyOf(int(vote.validator))
 		if table.applyVote(vote, &s.index, &s.rowCache, rules.HasFurtherObjections) {
 			l.markChanged(p)
 		}
