@@ -121,6 +121,8 @@ type proposal struct {
 	extraWaitMs int64
 
 	identity
+	// variantKeys are the keys of Ledger.drawsByVariant that count the proposal.
+	variantKeys []signing.Digest
 	// signed is the admitted signature with the earliest expiry, and encodedSigned its encoding.
 	signed                 *pb.SignedProposal
 	encodedSigned          []byte

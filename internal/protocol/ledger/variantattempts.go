@@ -57,7 +57,10 @@ func (p *proposal) listPendingVariantKeys() (keys []signing.Digest) {
 
 // countPendingVariant takes a proposal that takes votes. delta is 1 at its admission, and -1 at its end.
 func (l *Ledger) countPendingVariant(p *proposal, delta int) {
-	for _, key := range p.listPendingVariantKeys() {
+	if delta > 0 {
+		p.variantKeys = p.listPendingVariantKeys()
+	}
+	for _, key := range p.variantKeys {
 		if l.drawsByVariant[key] += delta; l.drawsByVariant[key] == 0 {
 			delete(l.drawsByVariant, key)
 		}
