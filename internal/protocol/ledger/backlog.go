@@ -17,15 +17,16 @@ const outageGraceMs = 10_000
 // not seen it yet. Its deadline would then escalate it for an overload, and not for its content.
 // Outside the grace period there must be more than f of them, so that liars cannot postpone a decision.
 func (l *Ledger) isInBacklog(p *proposal, tally policy.Tally) bool {
-	if l.isPastExtendedDeadline(p) {
+	if p.domain.voteMs >= l.getExtendedDeadlineMs(p) {
 		return false
 	}
 	behind := l.findValidatorsBehind(p, p.isInGracePeriod())
 	return l.extendsDeadline(behind, p.isInGracePeriod()) && l.wouldCommitWith(p, tally, behind)
 }
 
-func (l *Ledger) isPastExtendedDeadline(p *proposal) bool {
-	return p.domain.voteMs-p.availableAtMs >= MaxDeadlineFactor*l.log.Parameters.GetDecisionDeadlineMs()
+// getExtendedDeadlineMs returns the vote clock's time at which the longest backlog ends.
+func (l *Ledger) getExtendedDeadlineMs(p *proposal) int64 {
+	return p.availableAtMs + MaxDeadlineFactor*l.log.Parameters.GetDecisionDeadlineMs()
 }
 
 func (l *Ledger) extendsDeadline(behind validatorset.Set, isInGracePeriod bool) bool {

@@ -157,7 +157,7 @@ func (p *proposal) hasUnrecordedDissent(tally policy.Tally) bool {
 // Only a validator's first deferred vote starts that wait, so each liar adds at most deferralGraceMs.
 func (l *Ledger) awaitsDeferredVotes(p *proposal, tally policy.Tally) bool {
 	d := &p.votes.deferred
-	return p.domain.voteMs < d.awaitedUntilMs && !l.isPastExtendedDeadline(p) &&
+	return p.domain.voteMs < min(d.awaitedUntilMs, l.getExtendedDeadlineMs(p)+deferralGraceMs) &&
 		(!d.rejectedBy.IsEmpty() || !d.endorsedBy.IsEmpty() && l.wouldCommitWith(p, tally, d.endorsedBy))
 }
 

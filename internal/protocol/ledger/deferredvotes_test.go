@@ -269,3 +269,14 @@ func TestDeadlineWaitsOnceForDeferredEndorsementsThatWouldCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestDeferredEndorsementsOutlastTheLongestBacklog(t *testing.T) {
+	h := newHarness(t, editParameters(setShortTimeouts))
+	id := h.admitAttempt(0, h.newAttempt(newProposal("key", "network"), 5_000))
+	h.queueEvidence(id)
+	h.executeBlock(0)
+	h.runFor(MaxDeadlineFactor*h.Log.Parameters.GetDecisionDeadlineMs() - 100)
+	batches := h.orderDeferred(everyone, id, newEndorsement(""))
+	h.runFor(1_000)
+	h.requireDecision(h.makeDurable(batches...), committed, 0)
+}

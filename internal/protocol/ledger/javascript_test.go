@@ -36,6 +36,14 @@ func TestJavaScriptVerifiesEveryDecisionOfRandomOperations(t *testing.T) {
 	}
 }
 
+func TestJavaScriptVerifiesDecisionsWithDeferredVotes(t *testing.T) {
+	runRandomBatches(t, 1, map[string]bool{}).checkDecisionsInJavaScript()
+	h := startHarness(t, genesistest.New(validatorCount, signing.Ed25519Verifier{}))
+	h.orderDeferredDissent()
+	h.requireDecision(h.runUntilEntry(2*h.Log.Parameters.GetDecisionDeadlineMs()), escalated, unrecordedDissent)
+	h.checkDecisionsInJavaScript()
+}
+
 func TestJavaScriptVerifiesTheEscalationOfAChangeOverTheCostLimit(t *testing.T) {
 	h := startHarness(t, genesistest.New(10, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
 		access := source.GetConfiguration().GetPolicies()[0]
