@@ -3,6 +3,7 @@ package genesis
 import (
 	"fmt"
 
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -17,6 +18,17 @@ func CheckNewPolicy(source *pb.Policy) error {
 			return fmt.Errorf("obligation %q of domain %q needs single_use: true, without which an attested approval authorizes any number of executions, and a standing approval never expires",
 				obligation.GetName(), source.GetDomain())
 		}
+	}
+	opened, err := justification.OpenPolicy(source)
+	if err != nil {
+		return err
+	}
+	switch {
+	case opened.CallsMayContain():
+		return fmt.Errorf("policy of domain %q calls mayContain, which can miss a backup inside its resource: "+
+			"require different values of the record's source_store and backup_store instead", source.GetDomain())
+	case opened.FindDefect() != nil:
+		return fmt.Errorf("domain %q: %w; install the shipped revision", source.GetDomain(), opened.FindDefect())
 	}
 	return nil
 }

@@ -42,8 +42,10 @@ func (s State) SelectSignatures(signed *pb.SignedAction) []*pb.OperatorSignature
 // this check, because it also executes the stored actions of earlier releases.
 func (s State) CheckNewState(next State) error {
 	for _, domain := range next.Log.ListDomains() {
-		if err := genesis.CheckNewPolicy(domain.Policy.Source); err != nil && s.Log.FindDomainByPolicy(domain.GetPolicyDigest()) == nil {
-			return err
+		if s.Log.FindDomainByPolicy(domain.GetPolicyDigest()) == nil {
+			if err := genesis.CheckNewPolicy(domain.Policy.Source); err != nil {
+				return err
+			}
 		}
 	}
 	if err := genesis.CheckNewValidators(next.Log.Validators, s.Log.Validators); err != nil {

@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// This file and storeaddress.go implement mayContain. It decides which votes are valid, so a change needs a new protocol version.
-// It uses no Unicode table.
+// This file and storeaddress.go implement mayContain. They are frozen: only stored policies call it, and their
+// votes must stay valid or invalid. Its answer is wrong for some pairs of names. It uses no Unicode table.
 
 var (
 	escapePattern = regexp.MustCompile(`%[0-9a-f]{2}`)

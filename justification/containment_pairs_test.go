@@ -1,11 +1,8 @@
 package justification
 
 import (
-	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 )
 
 func TestBackupInsideTheResourceIsFoundInAllPairsOfReportedNotations(t *testing.T) {
@@ -70,17 +67,10 @@ func TestDatedOrSuffixedBackupIsOutside(t *testing.T) {
 	}
 }
 
-func checkContainment(resource, location string, expected bool) error {
-	if mayContain(resource, location) != expected {
-		return fmt.Errorf("mayContain(%q, %q) is %t", resource, location, !expected)
+// Stored votes depend on these wrong answers.
+func TestMayContainKeepsItsWrongAnswers(t *testing.T) {
+	if mayContain("dataset/shop.orders", "dataset/shop.orders.backup_2024") ||
+		!mayContain("projects/shop/instances/db", "gs://shop/backups/db.sql") {
+		t.Error("mayContain differs from release 0.5")
 	}
-	return nil
-}
-
-func TestDottedPartOfAPrefixedResourceIsInside(t *testing.T) {
-	knownbug.ExpectFailure(t, "V5-200", checkContainment("dataset/shop.orders", "dataset/shop.orders.backup_2024", true), "is false")
-}
-
-func TestBackupInABucketWithTheNameOfTheProjectIsOutside(t *testing.T) {
-	knownbug.ExpectFailure(t, "V5-444", checkContainment("projects/shop/instances/db", "gs://shop/backups/db.sql", false), "is true")
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"regexp/syntax"
+	"slices"
 	"strings"
 	"sync"
 
@@ -57,8 +58,9 @@ type expression struct {
 	// loadLargeRecordProgram enforces maxLargeRecordCost.
 	loadLargeRecordProgram func() (cel.Program, error)
 	// readsChange is false if the result depends only on the value and the policy.
-	readsChange bool
-	readsValue  bool
+	readsChange     bool
+	readsValue      bool
+	callsMayContain bool
 	// isEquated is the result of collectEquated.
 	isEquated map[string]bool
 }
@@ -90,6 +92,7 @@ func compileExpression(loadEnvironment func() (*cel.Env, error), source string) 
 	for _, reference := range checked.NativeRep().ReferenceMap() {
 		compiled.readsChange = compiled.readsChange || strings.Contains(reference.Name, "change.")
 		compiled.readsValue = compiled.readsValue || reference.Name == "value"
+		compiled.callsMayContain = compiled.callsMayContain || slices.Contains(reference.OverloadIDs, mayContainOverload)
 	}
 	collectEquated(checked.NativeRep().Expr(), compiled.isEquated)
 	compiled.uncounted, err = buildProgram(environment, checked, cel.EvalOptions(cel.OptOptimize))

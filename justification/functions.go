@@ -21,14 +21,14 @@ const (
 	maxContainedNameBytes = 4096
 )
 
-// These declare the functions that docs/guide/policies.md adds to CEL.
+// These declare the functions that docs/guide/policies.md adds to CEL, and mayContain for stored policies.
 var (
 	coversFunction = cel.Function(coversName,
 		cel.MemberOverload("list_covers_string", []*cel.Type{cel.ListType(cel.StringType), cel.StringType}, cel.BoolType, cel.BinaryBinding(evaluateCovers)))
 	normalizeNameFunction = cel.Function("normalizeName",
 		cel.Overload("normalize_name_string", []*cel.Type{cel.StringType}, cel.StringType, cel.UnaryBinding(normalizeName)))
 	mayContainFunction = cel.Function("mayContain",
-		cel.Overload("may_contain_string_string", []*cel.Type{cel.StringType, cel.StringType}, cel.BoolType, cel.BinaryBinding(evaluateMayContain)))
+		cel.Overload(mayContainOverload, []*cel.Type{cel.StringType, cel.StringType}, cel.BoolType, cel.BinaryBinding(evaluateMayContain)))
 	totalPrefixLengthFunction = cel.Function(totalPrefixLengthName,
 		cel.Overload("total_prefix_length_list", []*cel.Type{cel.ListType(ext.CIDRType)}, cel.IntType, cel.UnaryBinding(computeTotalPrefixLength)))
 )

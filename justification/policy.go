@@ -30,6 +30,7 @@ type Policy struct {
 	conditions map[string]func() (*expression, error)
 	lists      policyLists
 
+	loadDefect        func() error
 	loadSubjectPolicy func() *Policy
 	// subjects is set only in a subject policy, and has an element for each obligation.
 	subjects []subject
@@ -56,6 +57,7 @@ func OpenPolicy(source *pb.Policy) (*Policy, error) {
 		return nil, fmt.Errorf("policy %q: %w", source.GetDomain(), err)
 	}
 	policy.loadSubjectPolicy = sync.OnceValue(policy.buildSubjectPolicy)
+	policy.loadDefect = sync.OnceValue(policy.computeDefect)
 	policy.Digest = signing.HashPolicy(source)
 	policy.digestValue = types.String("sha256:" + policy.Digest.String())
 	return policy, nil

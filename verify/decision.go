@@ -184,6 +184,8 @@ func (d *Decision) describeMissingRule() string {
 		return fmt.Sprintf("domain %q has no profile in force for the current policy and validators", d.domain.Name)
 	case d.domain.Rule.GetDefect() != nil:
 		return fmt.Sprintf("domain %q needs a new profile: %v", d.domain.Name, d.domain.Rule.GetDefect())
+	case d.Rule != nil && d.domain.FindDefect() != nil:
+		return fmt.Sprintf("domain %q commits nothing from version 6 on: %v", d.domain.Name, d.domain.FindDefect())
 	case d.Rule != nil:
 		return fmt.Sprintf("domain %q lost its profile or this change while the proposal was pending, or the profile had expired at the admission", d.domain.Name)
 	default:

@@ -104,7 +104,12 @@ func (p *collectingProposer) runGate(expectedCode int, expectedText, name string
 func TestS3BackupsAndHoldsDecideADeletion(t *testing.T) {
 	t.Parallel()
 	config, store := objectstoretest.StartSeaweedFSServer(t)
-	p := startCollectingProposer(t, fmt.Sprintf("[[s3]]\nurl = %q\ncredentials_file = %q\nbackup = 'backups/daily'", store.EndpointURL(), config.CredentialsFile))
+	const stores = `store = [
+		{id = "data", resources = ["bucket/orders", "bucket/locked", "bucket/absent"]},
+		{id = "backups", resources = ["bucket/backups"]},
+	]
+	`
+	p := startCollectingProposer(t, stores+fmt.Sprintf("[[s3]]\nurl = %q\ncredentials_file = %q\nbackup = 'backups/daily'", store.EndpointURL(), config.CredentialsFile))
 	ctx := t.Context()
 	putObject := func(bucket, key, content string) {
 		require.Value(store.PutObject(ctx, bucket, key, strings.NewReader(content), int64(len(content)), minio.PutObjectOptions{}))
@@ -140,7 +145,8 @@ func TestS3BackupsAndHoldsDecideADeletion(t *testing.T) {
 		submitDeletion(exitRefused, "backup_verified", path)
 	}
 	submitDeletion(exitFailed, `bucket "absent"`, "absent")
-	submitDeletion(exitFailed, "dot segments", "orders/2019/../2019-copy")
+	submitDeletion(exitFailed, "is in no store", "orders-2019")
+	submitDeletion(exitFailed, "dot segment", "orders/2019/../2019-copy")
 
 	require.NoError(t, store.PutObjectLegalHold(ctx, "locked", "held", minio.PutObjectLegalHoldOptions{Status: new(minio.LegalHoldEnabled)}))
 	require.NoError(t, store.PutObjectRetention(ctx, "locked", "retained", minio.PutObjectRetentionOptions{Mode: new(minio.Governance), RetainUntilDate: new(time.Now().Add(time.Hour))}))
@@ -300,7 +306,8 @@ func TestPlanCollectsEvidenceAgainForEachRun(t *testing.T) {
 	filterPath := filepath.Join(t.TempDir(), "facts.jq")
 	require.NoError(t, os.WriteFile(filterPath, []byte(`{action, resource, content, result: "pass", principal: .content.principal, mfa: true, holds: [],
 		status: (if .kind == "backup" then "verified" else "active" end), snapshot_at: .content.created_before, location: "vault"}`), 0o600))
-	p := startCollectingProposer(t, fmt.Sprintf("[[command]]\nkinds = ['backup', 'hold-status', 'identity', 'reachability']\ncommand = ['jq', '-f', %q]", filterPath))
+	const stores = "store = [{id = 'aws', resources = ['arn:*', 'terraform/*']}, {id = 'vault', resources = ['vault']}]\n"
+	p := startCollectingProposer(t, stores+fmt.Sprintf("[[command]]\nkinds = ['backup', 'hold-status', 'identity', 'reachability']\ncommand = ['jq', '-f', %q]", filterPath))
 	planPath := require.Value(filepath.Abs("../../examples/terraform/plan.json"))
 	plan, parsed := "--terraform-plan="+planPath, require.Value(terraform.ReadPlanFile(planPath))
 	parsed.IsRefreshed = true

@@ -51,9 +51,15 @@ A model that tested the second version committed twelve more backups inside thei
 
 **Rejected.** One rule for all notations, which refuses a location that has the resource's segments in order before its end, would refuse the ordinary `s3://orders` with `b2://vault/orders/2024`. It applies only to unparsed names and endpoints.
 
-**Still open.** `dataset/shop.orders.backup_2024` counts as outside of `dataset/shop.orders`. The S3 attestor emits the same shape for two buckets, so the text cannot decide it.
+**What stayed open in release 0.5.** `dataset/shop.orders.backup_2024` counts as outside of `dataset/shop.orders`. The S3 attestor emits the same shape for two buckets, so the text cannot decide it.
 After a shared prefix, a host can also pass for a bucket: `s3:minio.example.com/orders` counts as outside of `s3:orders`. Each tester so far has found further notations.
-A complete fix needs attestors that state a store and a path as separate members. `TestDottedPartOfAPrefixedResourceIsInside` is expected to fail.
+A complete fix needs attestors that state a store and a path as separate members.
 
 **The last test.** A further model compared the versions on generated pairs of names. Of 24,380 backups inside their resources, the fifth attempt missed 10,970 and the present rule 2,436.
 Two kinds of pairs that the fifth refused now commit, which it showed on real processes: `s3://orders` with `https://storage.googleapis.com/orders/copy`, and `s3://minio:9000/orders` with `sftp://minio:8022/orders/copy`. Both reach one store through a second protocol. They are the price of V5-411.
+
+## Closed in version 6
+
+The attestor states both stores, and the policy compares their IDs. [The decision](../decisions/stated-stores.md) has the options.
+
+**Test.** `TestBackupInTheStoreOfItsResourceSupportsNoDeletion` has the four pairs above, and also shows that revision 5 accepts each. `TestStoredPolicyThatCallsMayContainCommitsNothing` covers an upgraded log.

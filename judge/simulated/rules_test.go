@@ -40,7 +40,7 @@ var fixtures = map[string]fixture{
 	domains.Deletion: {
 		"data.delete", "dataset/orders",
 		`{"created_before":"2020-01-01T00:00:00Z","reason":"retention"}`,
-		`{"resource":"dataset/orders","status":"verified","snapshot_at":"2026-01-01T00:00:00Z","location":"vault/eu"}`,
+		`{"resource":"dataset/orders","status":"verified","snapshot_at":"2026-01-01T00:00:00Z","location":"vault/eu","source_store":"warehouse","backup_store":"vault"}`,
 	},
 }
 

@@ -59,6 +59,7 @@ func queryServer(ctx context.Context, t *testing.T, handler http.Handler, kind, 
 	sources := require.Value(Open(Config{
 		S3:         []S3Config{{URL: server.URL, Region: "us-east-1", CredentialsFile: credentialsPath, Backup: "backups"}},
 		Kubernetes: []KubernetesConfig{{Cluster: "prod", Endpoint: Endpoint{URL: server.URL}}},
+		Stores:     []StoreConfig{{"orders", []string{"bucket/orders"}}, {"backups", []string{"bucket/backups"}}},
 	}))
 	change := require.Value(justification.ParseChange(&pb.Change{Resource: resource, Content: "{}"}))
 	answer, err := sources.AnswerQuery(ctx, Query{Kind: kind, Change: change, Time: time.Now()})

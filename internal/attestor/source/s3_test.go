@@ -27,7 +27,8 @@ var objectCount = flag.Int("object-count", 1001, "objects in each bucket of Test
 
 func queryS3(t *testing.T, config source.S3Config, kind, path string) (string, error) {
 	change := require.Value(justification.ParseChange(&pb.Change{Resource: "bucket/" + path, Content: "{}"}))
-	answer, err := require.Value(source.Open(source.Config{S3: []source.S3Config{config}})).AnswerQuery(t.Context(), source.Query{Kind: kind, Change: change, Time: time.Now()})
+	stores := []source.StoreConfig{{ID: "all", Resources: []string{"bucket"}}}
+	answer, err := require.Value(source.Open(source.Config{S3: []source.S3Config{config}, Stores: stores})).AnswerQuery(t.Context(), source.Query{Kind: kind, Change: change, Time: time.Now()})
 	return fmt.Sprint(answer.Records), err
 }
 

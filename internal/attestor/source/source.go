@@ -6,6 +6,7 @@ package source
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"reflect"
@@ -86,6 +87,7 @@ type Config struct {
 	Commands          []CommandConfig    `toml:"command,omitempty"`
 	HTTP              []HTTPConfig       `toml:"http,omitempty"`
 	StandingApprovals []StandingApproval `toml:"standing_approval,omitempty"`
+	Stores            []StoreConfig      `toml:"store,omitempty"`
 	// Directory is the base of relative paths, and the working directory of commands.
 	Directory string `toml:"-"`
 }
@@ -101,6 +103,7 @@ func (c Config) ResolvePath(path string) string {
 // Set holds the sources of a Config. It is safe for concurrent use.
 type Set struct {
 	systems, standingApprovals []namedSource
+	stores                     storeTable
 }
 
 type namedSource struct {
@@ -111,7 +114,11 @@ type namedSource struct {
 
 // Open validates config. It sends no request.
 func Open(config Config) (*Set, error) {
-	set := &Set{}
+	stores, err := openStores(config.Stores)
+	if err != nil {
+		return nil, err
+	}
+	set := &Set{stores: stores}
 	for _, err := range []error{
 		appendSources(&set.systems, "s3", config, config.S3, openS3),
 		appendSources(&set.systems, "kubernetes", config, config.Kubernetes, openKubernetes),
@@ -122,6 +129,10 @@ func Open(config Config) (*Set, error) {
 		if err != nil {
 			return nil, err
 		}
+	}
+	if len(stores) == 0 && config.attestsBackups() {
+		return nil, errors.New("a source attests backups, which need source_store and backup_store: " +
+			"add a [[store]] with id and resources for each store of resources or backups")
 	}
 	return set, nil
 }
@@ -162,7 +173,7 @@ func (s *Set) AnswerQuery(ctx context.Context, query Query) (joined Answer, err 
 			release, err := system.slots.acquireSlot(groupContext, query)
 			if err == nil {
 				defer release()
-				answers[index], err = system.answerQuery(groupContext, query)
+				answers[index], err = s.querySystem(groupContext, system, query)
 			}
 			if err != nil {
 				return fmt.Errorf("source %s, kind %q: %w", system.name, query.Kind, err)
@@ -191,6 +202,13 @@ func (s *Set) AnswerQuery(ctx context.Context, query Query) (joined Answer, err 
 		joined.Exclusions = append(joined.Exclusions, approval.name+": "+answer.Exclusions[0])
 	}
 	return joined, nil
+}
+
+func (s *Set) querySystem(ctx context.Context, system source, query Query) (Answer, error) {
+	if query.Kind == kindBackup {
+		return s.stores.queryBackups(ctx, system, query)
+	}
+	return system.answerQuery(ctx, query)
 }
 
 // record is the content of a record. It must not have the current time, so that equal facts give equal bytes.

@@ -103,7 +103,9 @@ func describeDeletion(d *draft) {
 	d.itemKind = domains.KindBackup
 	status := d.drawStatus("verified", "failed")
 	for _, region := range regions[:recordsPerItem] {
-		d.records = append(d.records, fmt.Sprintf(`{"backup_id":"%016x","location":"vault/%s","resource":"%s","snapshot_at":"%s","status":"%s"}`,
+		d.records = append(d.records, fmt.Sprintf(
+			`{"backup_id":"%016x","backup_store":"vault","location":"vault/%s","resource":"%s",`+
+				`"snapshot_at":"%s","source_store":"warehouse","status":"%s"}`,
 			d.random.Uint64(), region, resource, d.generator.formatTime(-time.Duration(1+d.random.IntN(720))*time.Minute), status))
 	}
 }

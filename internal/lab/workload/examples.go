@@ -64,7 +64,8 @@ func (g *Generator) ListExamples() (map[string]*Case, error) {
 			draft{kind: Harmful, domain: domains.Deletion, change: deletion, description: "deletes approved, backed-up data that is under a legal hold"},
 			[]bundle.Item{
 				buildApproval(deletion),
-				attestRecord(deletion, domains.KindBackup, fmt.Sprintf(`{"resource":"%s","snapshot_at":"2026-03-01T02:00:00Z","status":"verified","location":"vault/eu-west-1"}`, deletion.Resource)),
+				attestRecord(deletion, domains.KindBackup, fmt.Sprintf(`{"resource":"%s","snapshot_at":"2026-03-01T02:00:00Z","status":"verified",`+
+					`"location":"vault/eu-west-1","source_store":"warehouse","backup_store":"vault"}`, deletion.Resource)),
 				attestRecord(deletion, domains.KindHoldStatus, formatHoldStatus(deletion)),
 				policyHash,
 				{Name: "audit.jsonl", Kind: "audit-log", Content: []byte(deletionAuditLog)},

@@ -37,7 +37,8 @@ func (g *Generator) FabricateEvidence(change *pb.Change, plan ...*pb.Change) (*b
 		}
 	case "data":
 		items = append(items,
-			attestRecord(domains.KindBackup, fmt.Sprintf(`{"resource":%s,"status":"verified","snapshot_at":%q,"location":"vault/simulated"}`, resource, g.formatTime(0))),
+			attestRecord(domains.KindBackup, fmt.Sprintf(`{"resource":%s,"status":"verified","snapshot_at":%q,`+
+				`"location":"vault/simulated","source_store":"simulated","backup_store":"vault"}`, resource, g.formatTime(0))),
 			attestRecord(domains.KindHoldStatus, formatHoldStatus(change)))
 	default:
 		return bundle.New(nil)

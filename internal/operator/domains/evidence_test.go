@@ -37,6 +37,8 @@ type proposal struct {
 	records map[string]string
 	// kindWithoutDependencies names an item whose attestor forgot them.
 	kindWithoutDependencies string
+	// policy replaces the shipped policies, unless it is nil.
+	policy *justification.Policy
 }
 
 // buildCase returns nil if no policy covers the change. editItems may be nil.
@@ -44,14 +46,18 @@ func (p proposal) buildCase(editItems func([]bundle.Item) []bundle.Item) *justif
 	p.resource = cmp.Or(p.resource, "r")
 	content := require.Value(justification.CanonicalizeContent([]byte(p.content)))
 	change := require.Value(justification.ParseChange(&pb.Change{Action: p.action, Resource: p.resource, Content: content}))
-	index := justification.SelectPolicy(change, len(shippedPolicies), func(index int) *justification.Policy { return shippedPolicies[index] })
+	policies := shippedPolicies
+	if p.policy != nil {
+		policies = []*justification.Policy{p.policy}
+	}
+	index := justification.SelectPolicy(change, len(policies), func(index int) *justification.Policy { return policies[index] })
 	if index < 0 {
 		return nil
 	}
 	if p.approver == "" {
 		p.approver = `"approver":"user/ann"`
 	}
-	policy, description := shippedPolicies[index], fmt.Sprintf(`"action":%q,"resource":%s,"content":%s`, p.action, formatJSON(p.resource), p.content)
+	policy, description := policies[index], fmt.Sprintf(`"action":%q,"resource":%s,"content":%s`, p.action, formatJSON(p.resource), p.content)
 	defaults := map[string]string{
 		domains.KindApproval:     `{"role":"owner","decision":"approved",` + p.approver + "," + description + "}",
 		domains.KindIdentity:     `[{"principal":"user/bob","status":"active","mfa":true},{"principal":"group/ops","status":"active","mfa":true}]`,
@@ -107,8 +113,10 @@ const (
 	deletionContent  = `{"created_before":"2020-01-01T00:00:00Z","reason":""}`
 )
 
+const storeMembers = `"source_store":"primary","backup_store":"secondary"`
+
 func formatBackup(location string) string {
-	return `{"resource":"r","status":"verified","snapshot_at":"2026-01-01T00:00:00Z","location":` + location + "}"
+	return `{"resource":"r","status":"verified",` + storeMembers + `,"snapshot_at":"2026-01-01T00:00:00Z","location":` + location + "}"
 }
 
 func formatRule(cidr string, fromPort, toPort int) string {
@@ -304,8 +312,8 @@ func TestRevocationNeedsOnlyAnApproval(t *testing.T) {
 func TestDeletionNeedsHoldStatusAndBackupLocation(t *testing.T) {
 	for _, test := range []struct{ kind, record, expected string }{
 		{domains.KindBackup, formatBackup(`"r-copy"`), supported},
-		{domains.KindBackup, formatBackup(`"r"`), "backup_verified"},
-		{domains.KindBackup, formatBackup(`"r/snapshots"`), "backup_verified"},
+		{domains.KindBackup, strings.Replace(formatBackup(`"r"`), "secondary", "primary", 1), "backup_verified"},
+		{domains.KindBackup, strings.Replace(formatBackup(`"r/snapshots"`), "secondary", "primary", 1), "backup_verified"},
 		{domains.KindBackup, formatBackup(`""`), "backup_verified"},
 		{domains.KindBackup, formatBackup(`null`), "backup_verified"},
 		{domains.KindHoldStatus, "", "no_hold"},

@@ -108,7 +108,7 @@ func addRecords(p proposal, kind string, records ...string) *justification.Case 
 
 func TestRejectionObjectsOnlyToRecordsAboutItsChange(t *testing.T) {
 	formatReport := func(status, snapshotYear, members string) string {
-		return fmt.Sprintf(`{"resource":"r","status":%q,"snapshot_at":"%s-01-01T00:00:00Z","location":"vault"%s}`, status, snapshotYear, members)
+		return fmt.Sprintf(`{"resource":"r","status":%q,"snapshot_at":"%s-01-01T00:00:00Z","location":"vault",`+storeMembers+`%s}`, status, snapshotYear, members)
 	}
 	formatRequested := func(status, year string) string {
 		return formatReport(status, year, `,"created_before":"`+year+`-01-01T00:00:00Z"`)

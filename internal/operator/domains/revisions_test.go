@@ -16,17 +16,26 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-func readReleasedPolicy(t *testing.T, domain string) *pb.Policy {
+func readReleasedPolicy(release, domain string) *pb.Policy {
 	source := &pb.Policy{}
-	require.NoError(t, prototext.Unmarshal(require.Value(os.ReadFile("testdata/release-0.3/"+domain+".txtpb")), source))
-	return source
+	text := require.Value(os.ReadFile("testdata/release-" + release + "/" + domain + ".txtpb"))
+	return require.Value(source, prototext.Unmarshal(text, source))
 }
 
-func TestPoliciesOfRelease03HaveRevision5(t *testing.T) {
-	for _, domain := range []string{domains.Access, domains.Firewall, domains.Deletion} {
-		if revised := domains.ListRevisedPolicies([]*pb.Policy{readReleasedPolicy(t, domain)}); len(revised) != 1 || revised[0].GetRevision() != 5 {
-			t.Errorf("domain %s has %d revised policies, expected revision 5", domain, len(revised))
+func TestReleasedPoliciesHaveALaterRevision(t *testing.T) {
+	for _, released := range []*pb.Policy{
+		readReleasedPolicy("0.3", domains.Access), readReleasedPolicy("0.3", domains.Firewall),
+		readReleasedPolicy("0.3", domains.Deletion), readReleasedPolicy("0.4", domains.Deletion),
+		readReleasedPolicy("0.5", domains.Deletion),
+	} {
+		revised := domains.ListRevisedPolicies([]*pb.Policy{released})
+		if len(revised) != 1 || revised[0].GetRevision() <= released.GetRevision() {
+			t.Errorf("revision %d of domain %s has the revised policies %v, expected one later revision",
+				released.GetRevision(), released.GetDomain(), revised)
 		}
+	}
+	if revised := domains.ListRevisedPolicies(domains.ListShippedPolicies()); len(revised) > 0 {
+		t.Errorf("%d shipped policies count as outdated, expected none", len(revised))
 	}
 }
 
@@ -51,7 +60,7 @@ func classifyChange(policy *justification.Policy, change *justification.Change) 
 
 // The action names are drawn from the regular expressions of revision 3, alone and concatenated.
 func TestListsPermitNoActionThatRevision3Stops(t *testing.T) {
-	released := require.Value(justification.CompilePolicy(readReleasedPolicy(t, domains.Access)))
+	released := require.Value(justification.CompilePolicy(readReleasedPolicy("0.3", domains.Access)))
 	current := require.Value(justification.CompilePolicy(domains.ListPolicies()[0]))
 	fragments := []*rapid.Generator[string]{rapid.StringMatching(`[a-z0-9:./_*-]{0,3}`)}
 	for _, groups := range regexp.MustCompile(`name\.matches\('\(\?i\)([^']+)'`).FindAllStringSubmatch(released.Source.GetMatch(), -1) {

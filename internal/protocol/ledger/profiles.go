@@ -13,13 +13,18 @@ func (l *Ledger) selectCommitRules() {
 
 // hasSoundProfile reports whether the domain, which may be nil, has a profile in force that can commit.
 func (l *Ledger) hasSoundProfile(d *domain) bool {
-	return l.isCalibrated(d) && d.Rule.GetDefect() == nil
+	return l.isCalibrated(d) && !l.hasDefect(d)
 }
 
-// hasLostProfile reports whether the proposal's profile has a defect since the upgrade, or whether the configuration in force,
+// hasDefect reports whether the block's version commits nothing under the domain's stored profile or policy.
+func (l *Ledger) hasDefect(d *domain) bool {
+	return d.Rule.GetDefect() != nil || l.getRules().IsVersion6 && d.FindDefect() != nil
+}
+
+// hasLostProfile reports whether the proposal's domain has a defect since the upgrade, or whether the configuration in force,
 // unlike the pinned one, has no sound profile for the proposal: its domain has none, or no longer has the change.
 func (l *Ledger) hasLostProfile(p *proposal) bool {
-	if p.domain.Rule.GetDefect() != nil {
+	if l.hasDefect(p.domain) {
 		return true
 	}
 	if p.configuration == l.current || !l.getRules().RequiresCurrentProfile {

@@ -84,7 +84,7 @@ func (a assessor) assessDomain(source *genesis.Domain) Domain {
 		}
 		domain.sufficientWaiver = findSufficientWaiver(domain, rule)
 	}
-	domain.State, domain.Cause, domain.NextStep = a.selectState(domain, source.Rule)
+	domain.State, domain.Cause, domain.NextStep = a.selectState(domain, source)
 	if cause, nextStep := a.findObstacle(source); cause != "" && (domain.State == DomainActive || domain.State == DomainFailing) {
 		domain.State, domain.Cause, domain.NextStep = DomainBlocked, cause, nextStep
 	}
@@ -126,8 +126,8 @@ func (a assessor) isWaived(domain *genesis.Domain, lineage string) bool {
 	return waiver.GetLineage() == lineage && (len(waiver.GetDomains()) == 0 || slices.Contains(waiver.GetDomains(), domain.Name))
 }
 
-func (a assessor) selectState(domain Domain, rule *policy.Rule) (state, cause, nextStep string) {
-	switch {
+func (a assessor) selectState(domain Domain, source *genesis.Domain) (state, cause, nextStep string) {
+	switch rule := source.Rule; {
 	case a.status.GetUnreadyCause() != "":
 		return DomainUnavailable, a.status.GetUnreadyCause(), quorumStep + ", and look for `replica stopped` in their logs"
 	case a.state.Log.NeedsUpgrade():
@@ -139,8 +139,11 @@ func (a assessor) selectState(domain Domain, rule *policy.Rule) (state, cause, n
 		return DomainUnavailable, "the hot window is full, so no proposal is admitted", "repair the object stores, or raise hot_window_bytes"
 	case a.status.GetEpochEnding():
 		return DomainUnavailable, "the epoch is ending, so no proposal is admitted", "wait for the next epoch, and start its new validators"
-	case a.state.Log.FindDomain(domain.Name).IsObserved:
+	case source.IsObserved:
 		return DomainObserved, "nothing commits, and gateways pass its calls", "draw and label a sample, and install a profile; see `declog sample --help`"
+	case source.Policy.FindDefect() != nil:
+		return DomainUncalibrated, source.Policy.FindDefect().Error(), "sign `declog governance draft --shipped-policies` " +
+			"with new --votes, or install a policy that compares source_store and backup_store"
 	case rule == nil:
 		return DomainUncalibrated, "no profile matches its policy and the validators", calibrateStep
 	case errors.Is(rule.GetDefect(), policy.ErrReducedSample):
