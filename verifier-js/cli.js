@@ -1,5 +1,6 @@
 #!/usr/bin/env node
-// Prints the decision of a receipt as JSON. Exit codes: 0 committed, 3 refused, 4 escalated, 6 approved, 7 denied, 8 another entry, 10 observed, 1 invalid, 2 usage.
+// Prints the decision of a receipt as JSON. Exit codes: 0 committed, 3 refused, 4 escalated, 6 approved, 7 denied, 8 another entry, 10 observed,
+// 11 committed with an unproven waiver, 1 invalid, 2 usage.
 import {randomUUID} from 'node:crypto';
 import {existsSync, mkdirSync, readFileSync, renameSync, writeFileSync} from 'node:fs';
 import {dirname, join} from 'node:path';
@@ -43,9 +44,10 @@ function saveEpochs(directory, proofs) {
   }
 }
 
-const paths = process.argv.slice(2);
+const waiverFlag = '--accept-unproven-waiver';
+const paths = process.argv.slice(2).filter(argument => argument !== waiverFlag);
 if (paths.length !== 2) {
-  console.error('usage: cli.js RECEIPT GENESIS');
+  console.error(`usage: cli.js RECEIPT GENESIS [${waiverFlag}]`);
   process.exit(2);
 }
 try {
@@ -57,6 +59,10 @@ try {
   saveEpochs(epochDirectory, (receipt.epochs ?? []).slice(knownEpochs.length));
   console.log(JSON.stringify(decision));
   process.exitCode = exitCodes[decision.outcome] ?? 8;
+  if ('unprovenWaiver' in decision && !process.argv.includes(waiverFlag)) {
+    console.error(`the commit does not prove that operators waived its lineage; if they had signed that waiver before release 0.5, pass ${waiverFlag}`);
+    process.exitCode = 11;
+  }
 } catch (error) {
   console.error(`${paths[0]} is not verified: ${error instanceof Error ? error.message : error}`);
   process.exitCode = 1;

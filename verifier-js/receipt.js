@@ -160,6 +160,7 @@ export function verifyClaimAnswer(genesisJSON, receiptJSON, knownEpochsJSON, cla
  * @param {unknown[]} knownEpochsJSON the longest member "epochs" of any receipt that was verified before. If it shows
  *   that the signers of the checkpoint have retired, the receipt authorizes nothing, and executeByMs is 0.
  *   The same holds for a commit of an earlier release that names a waived lineage without the operators' signatures.
+ *   Only such a commit has the member unprovenWaiver.
  */
 export function verifyReceipt(genesisJSON, receiptJSON, knownEpochsJSON = []) {
   const {genesis, certificate, logId, configuration, isRetired} = openReceipt(genesisJSON, receiptJSON, knownEpochsJSON);
@@ -183,6 +184,7 @@ export function verifyReceipt(genesisJSON, receiptJSON, knownEpochsJSON = []) {
     /** @type {{action: string, resource: string, content: string}} */
     change: proposal.change,
     simulation: Boolean(genesis.simulation),
+    ...(hasUnprovenWaiver ? {unprovenWaiver: true} : {}),
     executeByMs: isRetired || hasUnprovenWaiver ? 0 : Number(entry.ledger_time_ms + configuration.parameters.execution_window_ms),
   };
 }

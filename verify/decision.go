@@ -139,6 +139,9 @@ func (d *Decision) Describe() string {
 		if waived := record.GetWaivedLineage(); d.Rule.HasLineage(waived) {
 			endorsements += fmt.Sprintf("; the minimum of lineage %s is waived", waived)
 		}
+		if d.CheckWaiverProof() != nil {
+			endorsements += "; no operator's signature proves the waiver"
+		}
 		return endorsements + "; no lineage exceeds its budget"
 	case pb.Outcome_OUTCOME_REFUSED:
 		return fmt.Sprintf("valid rejections weigh %d of %d, so the threshold of %d is out of reach; %s",

@@ -72,7 +72,7 @@ func (d *Decision) CheckExecutable(options GateOptions, now time.Time) error {
 	case isResolution && !options.AcceptResolution:
 		return ErrResolution
 	}
-	if err := cmp.Or(d.CheckValidity(options, now), d.checkWaiverIsPresent()); err != nil || d.client == nil {
+	if err := cmp.Or(d.CheckValidity(options, now), d.CheckWaiverProof()); err != nil || d.client == nil {
 		return err
 	}
 	// VerifyEntry leaves the signature out, and only f+1 validators need have verified it.

@@ -75,8 +75,8 @@ func (s *vectorSet) addVector(name string, receipt *pb.Certificate) {
 			"change":     map[string]string{"action": change.GetAction(), "resource": change.GetResource(), "content": change.GetContent()},
 			"simulation": decision.IsSimulation, "executeByMs": decision.GetExecuteBy().UnixMilli(),
 		}
-		if decision.checkWaiverIsPresent() != nil {
-			expected["executeByMs"] = 0
+		if decision.CheckWaiverProof() != nil {
+			expected["executeByMs"], expected["unprovenWaiver"] = 0, true
 		}
 		if resolution := decision.GetAction().GetResolution(); resolution != nil {
 			expected["escalationIndex"] = resolution.GetEscalationIndex()
@@ -447,6 +447,28 @@ func TestJavaScriptCommandExitsWithOutcome(t *testing.T) {
 			t.Errorf("exit code is %d, expected %d: %s", command.ProcessState.ExitCode(), expected, output)
 		}
 	}
+}
+
+func TestJavaScriptCommandNeedsAFlagForAnUnprovenWaiver(t *testing.T) {
+	t.Parallel()
+	checkWaiverReceipts(t, func(t *testing.T, b *builder, entries map[string]*pb.Entry) {
+		genesisPath, receiptPath := filepath.Join(t.TempDir(), "genesis.json"), filepath.Join(t.TempDir(), "receipt.json")
+		require.NoError(t, genesis.WriteFile(genesisPath, b.Log.Genesis))
+		// The exit codes without the flag, with it, and with a misspelled one.
+		expectedCodes := map[string][3]int{"signed": {0, 0, 2}, "absent": {11, 0, 2}, "one signature": {1, 1, 2}}
+		if b.Log.Genesis.GetProvesWaivers() {
+			expectedCodes["absent"] = [3]int{1, 1, 2}
+		}
+		for name, expected := range expectedCodes {
+			require.NoError(t, WriteCertificateFile(receiptPath, b.certifyEntry(entries[name])))
+			for index, flags := range [][]string{nil, {"--accept-unproven-waiver"}, {"--accept-unproven-waiver=false"}} {
+				command := exec.Command("node", append([]string{"../verifier-js/cli.js", receiptPath, genesisPath}, flags...)...)
+				if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != expected[index] {
+					t.Errorf("%s with %q: %v, expected exit code %d: %s", name, flags, command.ProcessState, expected[index], output)
+				}
+			}
+		}
+	})
 }
 
 func TestJavaScriptCommandSharesTheEpochStore(t *testing.T) {

@@ -17,7 +17,9 @@ func (d *Decision) needsWaiver() bool {
 	return d.Outcome == pb.Outcome_OUTCOME_COMMITTED && d.Entry.GetDecision().GetWaivedLineage() != ""
 }
 
-func (d *Decision) checkWaiverIsPresent() error {
+// CheckWaiverProof returns ErrUnprovenWaiver for a commit that names a waived lineage without the operators' signatures.
+// A true receipt of a release before 0.5 has that form, and so has a forgery by an ordering quorum.
+func (d *Decision) CheckWaiverProof() error {
 	if record := d.Entry.GetDecision(); d.needsWaiver() && record.GetWaiver() == nil {
 		return fmt.Errorf("%w %.64q", ErrUnprovenWaiver, record.GetWaivedLineage())
 	}
@@ -31,7 +33,7 @@ func verifyWaiver(d *Decision) error {
 	action, waiver := proof.GetAction(), proof.GetAction().GetWaiver()
 	switch {
 	case proof == nil && log.Genesis.GetProvesWaivers():
-		return d.checkWaiverIsPresent()
+		return d.CheckWaiverProof()
 	case proof == nil:
 		return nil
 	case !d.needsWaiver() || waiver == nil || action.GetVersion() != signing.FormatVersion || proof.GetInstalled() != nil:

@@ -3,12 +3,13 @@ package verify
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -63,9 +64,9 @@ func TestReceiptOfAnUpgradedLogNeedsItsSignedWaiver(t *testing.T) {
 	b.setVotes(lineage.Members, nil)
 	entry := b.buildEntry()
 	entry.Decision.WaivedLineage = lineage.Name
-	var violation error
-	if _, err := New(fixture.Log).VerifyCertificate(b.certifyEntry(entry)); err == nil {
-		violation = errors.New("a receipt with an unsigned waiver verifies")
+	decision := require.Value(New(fixture.Log).VerifyCertificate(b.certifyEntry(entry)))
+	require.ErrorIs(t, decision.CheckWaiverProof(), ErrUnprovenWaiver)
+	if description := decision.Describe(); !strings.Contains(description, "no operator's signature proves the waiver") {
+		t.Errorf("the description is %q, expected that it names the missing proof", description)
 	}
-	knownbug.ExpectFailure(t, "L31", violation, "unsigned waiver verifies")
 }

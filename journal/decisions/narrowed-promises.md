@@ -40,7 +40,7 @@ That was by reading, except for X23. Each verdict is one of four:
 | X28 | Probes and replacements of overdue calls exceed `max_concurrency` | Trade | A queued probe would wait behind hung calls, and canceling a slow call would be a second draw. An agent needs twice that many slots, plus its probes |
 | X29 | Exclusion can need three quarters of the canaries | Trade | [The bound on false exclusions](../bugs/calibration.md) needs a margin above the calibrated rate, and 35 endorsements in a row must still exclude |
 | X30 | A restart adds up to one judge time | Necessary | A lost call must be repeated, unless the agent resumes it. The old figure assumed instant judges |
-| X31 | A receipt does not prove its waiver | Restored for new logs; open: [L31](../bugs/l31-receipt-does-not-prove-waiver.md) | `verify` accepts it in a log from before 0.5, and no gate does |
+| X31 | A receipt does not prove its waiver | Restored: [L31](../bugs/l31-receipt-does-not-prove-waiver.md) | In a log from before 0.5, `verify` exits with 11 for it, and no gate accepts it |
 | X32 | Bugs against old promises | [P24](../bugs/p24-long-block-interval.md) and [MB2](../bugs/mb2-withheld-votes-stop-slow-quorum.md) restored; open: V5-320, P20, HA6 | P15 is a known delay, and also has an expected failure |
 
 ## Departures of release 0.5

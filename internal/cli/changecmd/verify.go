@@ -13,6 +13,7 @@ import (
 
 func NewVerifyCommand(app *console.Application) *cobra.Command {
 	var genesisPath, proposalPath string
+	var acceptsUnprovenWaiver bool
 	command := &cobra.Command{
 		Use:   "verify CERTIFICATE --genesis G",
 		Short: "Verify a certificate offline",
@@ -20,7 +21,8 @@ func NewVerifyCommand(app *console.Application) *cobra.Command {
 Without --proposal, the certificate of any committed change exits 0. Before applying a change, use 'declog gate'.
 
 Exit codes: 0 committed, 3 refused, 4 escalated, 1 invalid or error, 2 usage.
-For entries that operators signed: 6 escalation approved, 7 escalation denied, 8 other governance action.`,
+For entries that operators signed: 6 escalation approved, 7 escalation denied, 8 other governance action.
+11: a commit names a waived lineage without the operators' signatures, as before release 0.5.`,
 		Example: "  declog verify receipt.json --genesis D/genesis.json --proposal D/examples/commit.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -30,17 +32,21 @@ For entries that operators signed: 6 escalation approved, 7 escalation denied, 8
 			}
 			console.ReduceGarbageCollection()
 			return app.RunWithVerifier(genesisPath, func(verifier *verify.Verifier) error {
-				return verifyCertificateFile(app, verifier, arguments[0], proposalPath)
+				return verifyCertificateFile(app, verifier, arguments[0], proposalPath, acceptsUnprovenWaiver)
 			})
 		},
 	}
 	command.Flags().StringVar(&genesisPath, "genesis", "", "genesis `FILE` of the log")
 	command.Flags().StringVar(&proposalPath, "proposal", "", "require that the certificate is for the change and evidence of this proposal `FILE`")
+	command.Flags().BoolVar(&acceptsUnprovenWaiver, "accept-unproven-waiver", false,
+		"exit with 0 instead of 11, although an ordering quorum could have forged the waiver")
 	cobra.CheckErr(command.MarkFlagRequired("genesis"))
 	return command
 }
 
-func verifyCertificateFile(app *console.Application, verifier *verify.Verifier, certificatePath, proposalPath string) error {
+func verifyCertificateFile(
+	app *console.Application, verifier *verify.Verifier, certificatePath, proposalPath string, acceptsUnprovenWaiver bool,
+) error {
 	certificate, err := verify.ReadCertificateFile(certificatePath)
 	if err != nil {
 		return err
@@ -60,7 +66,10 @@ func verifyCertificateFile(app *console.Application, verifier *verify.Verifier, 
 	if err := app.PrintDecision(decision); err != nil {
 		return err
 	}
-	return console.ConvertOutcome(decision.Outcome)
+	if acceptsUnprovenWaiver {
+		return console.ConvertOutcome(decision.Outcome)
+	}
+	return console.ConvertDecision(decision)
 }
 
 // checkProposalFile takes the client and the caller from the certificate, and the idempotency key unless the file has one.

@@ -22,6 +22,8 @@ const (
 	ExitGovernance = 8
 	ExitCanary     = 9
 	ExitObserved   = 10
+	// ExitUnprovenWaiver is for a commit that names a waived lineage without the operators' signatures.
+	ExitUnprovenWaiver = 11
 )
 
 // ExitError ends the process with code. If err is nil, nothing is printed.

@@ -33,6 +33,15 @@ func ConvertOutcome(outcome pb.Outcome) error {
 	}
 }
 
+// ConvertDecision is ConvertOutcome, except that a commit whose waiver is unproven does not exit with 0.
+func ConvertDecision(decision *verify.Decision) error {
+	if err := decision.CheckWaiverProof(); err != nil {
+		return &ExitError{Code: ExitUnprovenWaiver, Err: fmt.Errorf("%w; if the operators had signed that waiver "+
+			"before release 0.5, run 'declog verify' with --accept-unproven-waiver", err)}
+	}
+	return ConvertOutcome(decision.Outcome)
+}
+
 // PrintDecision prints a verified decision with its reason, its votes by lineage and the objections.
 func (app *Application) PrintDecision(decision *verify.Decision) error {
 	return app.PrintReport(decision, audit.BuildReport(decision))
