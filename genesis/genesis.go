@@ -66,6 +66,8 @@ type Domain struct {
 	Rule *policy.Rule
 	// IsObserved is set if validators judge the domain's proposals without deciding them. Rule is then nil.
 	IsObserved bool
+
+	derivationDefect error
 }
 
 // Client is a registered client.
@@ -243,6 +245,7 @@ func (l *Log) addProfile(profile *pb.Profile) error {
 	if err != nil {
 		return err
 	}
+	domain.derivationDefect = policy.FindDerivationDefect(profile, l.Genesis)
 	domain.Rule, err = l.cache.deriveRule(profile, l.Validators, l.ByzantineCount)
 	return err
 }

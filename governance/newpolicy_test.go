@@ -1,11 +1,13 @@
 package governance
 
 import (
+	"fmt"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -30,5 +32,15 @@ func TestNewPolicyNeedsSingleUseForAnAttestedApproval(t *testing.T) {
 	require.ErrorContains(t, genesis.CheckNewPolicy(source), `obligation "approved" of domain "dns" needs single_use`)
 	for _, shipped := range domains.ListPolicies() {
 		require.NoError(t, genesis.CheckNewPolicy(shipped))
+	}
+}
+
+func TestNewProfileMustStateItsDerivation(t *testing.T) {
+	state, operation := State{Log: fixture.Log}, genesistest.ListProfileOperations(fixture.Log.Configuration)[0]
+	checkDraft := func() error { return state.CheckNewAction(require.Value(state.DraftChange("", operation)).GetAction()) }
+	require.NoError(t, checkDraft())
+	for _, version := range []uint32{0, 2} {
+		operation.GetInstallProfile().DerivationVersion = version
+		require.ErrorContains(t, checkDraft(), fmt.Sprintf("derivation_version %d, expected 1; draft the action again", version))
 	}
 }

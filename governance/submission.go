@@ -75,7 +75,8 @@ func (s State) CheckNewAction(action *pb.Action) error {
 			return fmt.Errorf("escalation %d can only be denied: %w", resolution.GetEscalationIndex(), err)
 		}
 	}
-	return cmp.Or(s.checkUnrestricted(action.GetResolution()), s.checkHolds(action.GetChange().GetOperations()))
+	operations := action.GetChange().GetOperations()
+	return cmp.Or(s.checkUnrestricted(action.GetResolution()), s.checkHolds(operations), checkRequiredFields(operations))
 }
 
 // checkChangeRules returns an error if an obligation fails for the change whatever the evidence. A change that matches

@@ -50,15 +50,6 @@ func IsFromReducedSample(profile *pb.Profile) bool {
 	return profile.GetDrawCount() > 0 && strings.HasSuffix(profile.GetProvenance(), "; --min-distance 0.2")
 }
 
-// MayCountMissingVotes reports whether a release before 0.5 derived the profile from valid cases that not every judge endorsed.
-// It took a missing vote for a judge's error, which can lower the threshold and raise the rejection budgets. Delta holds for those values.
-// genesis is the first configuration of the log.
-func MayCountMissingVotes(profile *pb.Profile, genesis *pb.Configuration) bool {
-	hasRemainder := func(lineage *pb.LineageProfile) bool { return lineage.GetUnusableRemainder() != nil }
-	stemsFromVersion1 := genesis.GetProtocolVersion() == 0 && profile.GetJudgedAtMs() == 0
-	return (stemsFromVersion1 || slices.ContainsFunc(profile.GetLineages(), hasRemainder)) && FindTailWeight(profile.GetUnusableVotes(), 0) > 0
-}
-
 // FindSplitFaultDomains returns the members of each lineage or source that validators spell in several letter cases,
 // by its name in lower case after "lineage " or "source ". It ignores quarantined validators.
 func FindSplitFaultDomains(validators []*pb.Validator) map[string]validatorset.Set {

@@ -56,6 +56,7 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 	votesDigest := a.hashVotes()
 	profile := &pb.Profile{
 		Version:                policy.Version,
+		DerivationVersion:      policy.DerivationVersion,
 		CommitteeDigest:        a.committeeDigest[:],
 		Quarantined:            a.weights.Quarantined.Encode(),
 		VotesDigest:            votesDigest[:],

@@ -78,7 +78,8 @@ func (r Recalibration) RederiveProfiles(votes *Votes) ([]Recalibrated, error) {
 			if err != nil {
 				return Recalibrated{}, err
 			}
-			if policy.MayCountMissingVotes(previous, r.Before.Genesis.GetConfiguration()) { // They may have raised the reserve, and the new profile would not show that.
+			// Missing votes may have raised the reserve, and the new profile would not show that.
+			if policy.FindDerivationDefect(previous, r.Before.Genesis) != nil {
 				measured, err := inherited.calibrateDomain(domain, domainVotes)
 				if err != nil {
 					return Recalibrated{}, err

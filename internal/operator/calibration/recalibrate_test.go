@@ -191,6 +191,6 @@ func TestRederivedProfileKeepsNoReserveThatMissingVotesMayHaveRaised(t *testing.
 		if reserve := require.Value(recalibration.RederiveProfiles(votes))[0].Report.OutageReserve; reserve != expected {
 			t.Errorf("with the histogram %v, the outage reserve is %d, expected %d", previous.Lineages[0].GetUnusableRemainder(), reserve, expected)
 		}
-		previous.Lineages[0].UnusableRemainder = previous.GetUnusableVotes()
+		previous.DerivationVersion, previous.Lineages[0].UnusableRemainder = 0, previous.GetUnusableVotes()
 	}
 }

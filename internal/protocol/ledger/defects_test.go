@@ -14,6 +14,18 @@ import (
 
 const lastVersionWithDefects = 5
 
+// omitLaterFields returns the operations as the release of the block's version drafted them.
+func (h *harness) omitLaterFields(operations []*pb.Operation) (drafted []*pb.Operation) {
+	for _, operation := range operations {
+		if operation.GetInstallProfile() != nil && h.blockVersion <= lastVersionWithDefects {
+			operation = proto.CloneOf(operation)
+			operation.GetInstallProfile().DerivationVersion = 0
+		}
+		drafted = append(drafted, operation)
+	}
+	return drafted
+}
+
 // editFirewall edits the policy and the profile of the domain in which startVoting proposes.
 func editFirewall(fixture *genesistest.Fixture, edit func(*pb.Policy, *pb.Profile)) *genesistest.Fixture {
 	source := proto.CloneOf(fixture.Log.Genesis)
@@ -47,4 +59,34 @@ func TestStoredPolicyThatCallsMayContainCommitsNothing(t *testing.T) {
 	checkCommitsEndAtVersion6(t, editFirewall(newFixture(validatorCount), func(policy *pb.Policy, _ *pb.Profile) {
 		policy.Obligations[0].Predicate += " && !mayContain(change.resource, 'vault')"
 	}))
+}
+
+func TestStoredProfileThatMayCountMissingVotesCommitsNothing(t *testing.T) {
+	checkCommitsEndAtVersion6(t, editFirewall(newFixture(validatorCount), func(_ *pb.Policy, profile *pb.Profile) {
+		profile.DerivationVersion = 0
+		profile.Lineages[0].UnusableRemainder = &pb.Histogram{Weights: []uint64{0}, Counts: []uint64{320}}
+	}))
+}
+
+func TestProfileOfAnUnlistedDerivationCommitsNothing(t *testing.T) {
+	checkCommitsEndAtVersion6(t, editFirewall(newFixture(validatorCount), func(_ *pb.Policy, profile *pb.Profile) {
+		profile.DerivationVersion = 2
+	}))
+}
+
+func TestProfileOfRelease05StillCommits(t *testing.T) {
+	fixture := editFirewall(newFixture(validatorCount), func(_ *pb.Policy, profile *pb.Profile) { profile.DerivationVersion = 0 })
+	h := startInVersion(t, fixture, signing.ProtocolVersion)
+	h.queueVote(everyone, h.startVoting("key", "a"), newEndorsement(""))
+	h.requireDecision(h.executeBlock(0), committed, 0)
+}
+
+func TestFieldsOfVersion6NeedItsBlocks(t *testing.T) {
+	h := startInVersion(t, newFixture(validatorCount), lastVersionWithDefects)
+	operation := genesistest.ListProfileOperations(h.Log.Configuration)[0]
+	draft := require.Value(h.ledger.GetGovernance().DraftChange("", operation))
+	signed := h.SignAction(draft.GetAction(), "operator-0", "operator-1")
+	h.requireRejected(signed, "needs a block of version 6")
+	h.blockVersion = signing.ProtocolVersion
+	h.applyAction(signed)
 }

@@ -220,6 +220,8 @@ func (l *Ledger) checkOperationVersion(operation *pb.Operation) error {
 		return errors.New("reviewer teams need a block of version 4")
 	case operation.GetInstallProfile().GetDrawCount() > 0 && !l.getRules().HasObservedDomains:
 		return errors.New("a profile with draw_count needs a block of version 4")
+	case governance.HasVersion6Field(operation) && !l.getRules().IsVersion6:
+		return errors.New("the operation has a field that needs a block of version 6")
 	default:
 		return nil
 	}

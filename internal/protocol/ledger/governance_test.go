@@ -39,7 +39,7 @@ func newScope(resources ...string) *pb.Operation {
 
 func (h *harness) draftChange(operations ...*pb.Operation) *pb.SignedAction {
 	h.t.Helper()
-	draft, err := h.ledger.GetGovernance().DraftChange("", operations...)
+	draft, err := h.ledger.GetGovernance().DraftChange("", h.omitLaterFields(operations)...)
 	require.ErrorIs(h.t, err, nil)
 	return h.SignAction(draft.GetAction(), "operator-1", "operator-0")
 }

@@ -158,9 +158,6 @@ func (c *Cluster) ListProblems() []string {
 	for _, domain := range c.Report.Domains {
 		if domain.State != DomainActive && domain.State != DomainObserved {
 			problems = append(problems, fmt.Sprintf("domain %s cannot commit (%s): %s; next step: %s", domain.Name, domain.State, domain.Cause, domain.NextStep))
-		} else if domain.mayCountMissingVotes {
-			problems = append(problems, fmt.Sprintf("domain %s has the profile of an earlier release, whose threshold a failed call of a judge may have lowered; "+
-				"next step: sign `declog governance draft --votes` with the same or new votes", domain.Name))
 		}
 		if len(domain.unanimousLineages) > 0 {
 			problems = append(problems, fmt.Sprintf("domain %s cannot commit if one member of %s stops, because its rejection budget is less than one member; "+

@@ -146,13 +146,22 @@ func TestProfileFromAReducedSampleIsAProblem(t *testing.T) {
 
 func TestStoredProfileThatMayCountMissingVotesIsAProblem(t *testing.T) {
 	for _, test := range []struct{ isStored, hasUnusableVotes bool }{{true, true}, {true, false}, {false, true}} {
-		log := genesistest.New(4, signing.Ed25519Verifier{}).Log
-		profile := log.FindDomain("access").Rule.Profile
-		if test.isStored {
-			profile.Lineages[0].UnusableRemainder = profile.GetUnusableVotes()
+		source := genesistest.New(4, signing.Ed25519Verifier{}).Log.Genesis
+		profile := source.GetConfiguration().GetProfiles()[0]
+		var caseCount uint64
+		for _, count := range profile.GetUnusableVotes().GetCounts() {
+			caseCount += count
 		}
-		if profile.UnusableVotes = nil; test.hasUnusableVotes {
-			profile.UnusableVotes = &pb.Histogram{Weights: []uint64{0, 1}, Counts: []uint64{999, 1}}
+		profile.UnusableVotes = &pb.Histogram{Weights: []uint64{0}, Counts: []uint64{caseCount}}
+		if test.isStored {
+			profile.DerivationVersion, profile.Lineages[0].UnusableRemainder = 0, profile.GetUnusableVotes()
+		}
+		if test.hasUnusableVotes {
+			profile.UnusableVotes = &pb.Histogram{Weights: []uint64{0, 1}, Counts: []uint64{caseCount - 1, 1}}
+		}
+		log, err := genesis.New(source, signing.Ed25519Verifier{})
+		if err != nil {
+			t.Fatal(err)
 		}
 		problems := CollectCluster(t.Context(), mockSource{log, nil, 0}, time.Minute).ListProblems()
 		if strings.Contains(strings.Join(problems, ""), "a failed call of a judge may have lowered") != (test.isStored && test.hasUnusableVotes) {

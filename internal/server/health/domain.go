@@ -54,8 +54,6 @@ type Domain struct {
 	usable validatorset.Set
 	// unanimousLineages have no spare member above their minimum.
 	unanimousLineages []string
-	// mayCountMissingVotes is the result of policy.MayCountMissingVotes.
-	mayCountMissingVotes bool
 	// sufficientWaiver is the result of findSufficientWaiver.
 	sufficientWaiver string
 }
@@ -70,7 +68,7 @@ func (a assessor) assessDomain(source *genesis.Domain) Domain {
 	if rule := source.Rule; rule != nil {
 		domain.Threshold, domain.TotalWeight, domain.ProfileExpiresAtMs = rule.Threshold, rule.TotalWeight, rule.Profile.GetExpiresAtMs()
 		domain.usable, domain.Margin = usable, rule.GetMargin(usable)
-		domain.ZeroMinimumLineages, domain.mayCountMissingVotes = rule.ListZeroMinimums(), policy.MayCountMissingVotes(rule.Profile, a.state.Log.Genesis.GetConfiguration())
+		domain.ZeroMinimumLineages = rule.ListZeroMinimums()
 		for index, lineage := range rule.Lineages {
 			minimum := rule.GetMinimum(index)
 			if minimum > rule.GetMaxMinimum(lineage.Members) {
@@ -150,6 +148,8 @@ func (a assessor) selectState(domain Domain, source *genesis.Domain) (state, cau
 		return DomainUncalibrated, rule.GetDefect().Error(), fmt.Sprintf("run `declog sample votes %s`, and sign `declog governance draft --votes`", domain.Name)
 	case rule.GetDefect() != nil:
 		return DomainUncalibrated, rule.GetDefect().Error(), "give each lineage and source one spelling, then " + calibrateStep
+	case source.FindDefect() != nil:
+		return DomainUncalibrated, source.FindDefect().Error(), "sign `declog governance draft --votes` with the same or new votes"
 	case !rule.IsInForce(a.status.GetLedgerTimeMs()):
 		return DomainExpired, "its profile expired at " + formatTime(domain.ProfileExpiresAtMs), calibrateStep
 	case domain.Margin < 0:

@@ -1456,9 +1456,11 @@ type Profile struct {
 	ZoneStages *ZoneStageSet `protobuf:"bytes,21,opt,name=zone_stages,json=zoneStages,proto3" json:"zone_stages,omitempty"`
 	// The number of logged draws behind a sample of observations, which selects the significance level of each bound.
 	// 0 for any other cases.
-	DrawCount     uint32 `protobuf:"varint,22,opt,name=draw_count,json=drawCount,proto3" json:"draw_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DrawCount uint32 `protobuf:"varint,22,opt,name=draw_count,json=drawCount,proto3" json:"draw_count,omitempty"`
+	// The version of the method that turned the votes into the histograms; 0 in a profile of a release before 0.6.
+	DerivationVersion uint32 `protobuf:"varint,23,opt,name=derivation_version,json=derivationVersion,proto3" json:"derivation_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Profile) Reset() {
@@ -1641,6 +1643,13 @@ func (x *Profile) GetZoneStages() *ZoneStageSet {
 func (x *Profile) GetDrawCount() uint32 {
 	if x != nil {
 		return x.DrawCount
+	}
+	return 0
+}
+
+func (x *Profile) GetDerivationVersion() uint32 {
+	if x != nil {
+		return x.DerivationVersion
 	}
 	return 0
 }
@@ -2261,7 +2270,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\tlatest_by\x18\f \x01(\tR\blatestBy\"=\n" +
 	"\tHistogram\x12\x18\n" +
 	"\aweights\x18\x01 \x03(\x04R\aweights\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\x9d\a\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xcc\a\n" +
 	"\aProfile\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12)\n" +
@@ -2291,7 +2300,8 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\vzone_stages\x18\x15 \x01(\v2\x17.declog.v1.ZoneStageSetR\n" +
 	"zoneStages\x12\x1d\n" +
 	"\n" +
-	"draw_count\x18\x16 \x01(\rR\tdrawCount\"c\n" +
+	"draw_count\x18\x16 \x01(\rR\tdrawCount\x12-\n" +
+	"\x12derivation_version\x18\x17 \x01(\rR\x11derivationVersion\"c\n" +
 	"\fZoneStageSet\x12,\n" +
 	"\x06stages\x18\x01 \x03(\v2\x14.declog.v1.ZoneStageR\x06stages\x12%\n" +
 	"\x0ereaching_cases\x18\x02 \x01(\x04R\rreachingCases\";\n" +
