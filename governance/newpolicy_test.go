@@ -44,3 +44,19 @@ func TestNewProfileMustStateItsDerivation(t *testing.T) {
 		require.ErrorContains(t, checkDraft(), fmt.Sprintf("derivation_version %d, expected 1; draft the action again", version))
 	}
 }
+
+func TestNewDrawNeedsASecretHash(t *testing.T) {
+	for size, isValid := range map[int]bool{0: false, 31: false, 32: true, 33: false} {
+		draw := &pb.SampleDraw{Domain: "firewall", Size: 1, SecretHash: make([]byte, size)}
+		operation := &pb.Operation{Body: &pb.Operation_DrawSample{DrawSample: draw}}
+		change := &pb.ConfigurationChange{Operations: []*pb.Operation{operation}}
+		if err := (State{Log: fixture.Log}).CheckNewAction(&pb.Action{Body: &pb.Action_Change{Change: change}}); isValid {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, fmt.Sprintf("secret_hash of %d bytes, expected 32; draft the action again", size))
+		}
+		if HasVersion6Field(operation) != (size > 0) {
+			t.Errorf("with a secret_hash of %d bytes, HasVersion6Field is %t", size, size == 0)
+		}
+	}
+}

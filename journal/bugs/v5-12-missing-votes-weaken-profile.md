@@ -19,5 +19,22 @@ Found by a model that tested calibration.
 
 **Stored profiles.** A profile does not show whether a vote was missing. It does show that an earlier release derived it (`unusable_remainder`), and whether any valid case lacked an endorsement. `status` exits with 1 for such a profile until operators install it again, which the same votes permit (`TestStoredProfileThatMayCountMissingVotesIsAProblem`).
 A quarantine would have removed the mark and kept the outage reserve that the missing votes had raised, so it now takes the lower of that and the measured reserve (`TestRederivedProfileKeepsNoReserveThatMissingVotesMayHaveRaised`).
-The ledger does not stop such a profile. Nearly every stored profile has the mark, so that would stop nearly every upgraded log, and its `delta` and its stated budgets hold (`TestStoredProfileThatMayCountMissingVotesCommitsNothing` is expected to fail). A profile that stems from release 0.1 has no such mark, and was at first not reported. It has no `judged_at_ms` either, by which `status` now finds it (`TestProfileThatStemsFromVersion1MayCountMissingVotes`).
+The ledger of version 5 does not stop such a profile. Nearly every stored profile has the mark, so that would stop nearly every upgraded log, and its `delta` and its stated budgets hold. A profile that stems from release 0.1 has no such mark, and was at first not reported. It has no `judged_at_ms` either, by which `status` now finds it (`TestDerivationDefects`).
 Testing that field alone also reported the synthetic profiles of the tests, so the log must have begun in version 1.
+
+## Closed in version 6
+
+A profile states its `derivation_version`, and a new one must state 1. From version 6 on, the ledger commits nothing under another version, or under a stored profile with the mark.
+`TestStoredProfileThatMayCountMissingVotesCommitsNothing` passes, also for a proposal that is pending at the upgrade. The saved clusters of releases 0.1 to 0.4 all have the mark, and commit again after `--votes`.
+
+| Option | Result |
+|---|---|
+| Stop every profile without the field | It needs no inference, but release 0.5 cannot write the field. Every log would stop at the upgrade, and its operators could not prepare |
+| **Judge those by the mark, which is now frozen** | Chosen. Release 0.5 writes no mark, so installing the same votes before the stop avoids any escalation |
+| Raise `Profile.version` | That is the version of the commit rule and of each entry, which both verifiers would have to learn, although no rule changes |
+| Make it a result of `Rule.GetDefect` | Blocks of version 5 read that, so they would execute differently. `Domain.FindDefect` has the defects of version 6 |
+
+Two ways past the fix were found by reading, and are closed. A successor log inherits profiles under a new genesis, which hid that one stemmed from release 0.1.
+And earlier releases discard the new field, which invalidates the action's signatures, so their blocks must still refuse it (`TestFieldsOfVersion6NeedItsBlocks`).
+
+The operators' signatures vouch for the stated version, as they do for the histograms.

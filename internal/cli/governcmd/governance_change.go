@@ -121,6 +121,9 @@ func (f *changeFlags) buildDraft(ctx context.Context, app *console.Application, 
 			fmt.Fprintf(app.Stderr, "Domain %q is %s\n", result.Domain, result.Report.Summarize())
 		}
 	}
+	if err := history.addSampleSecrets(app.Stderr, operations); err != nil {
+		return nil, err
+	}
 	draft, err := wrapDraft(state)(state.DraftChange(reason, operations...))
 	if err == nil && !f.allowsUncalibrated && len(draft.ListUncalibrated()) > 0 {
 		return nil, fmt.Errorf("the change leaves the domains %q uncalibrated; add --votes, --retained-votes or --allow-uncalibrated", draft.ListUncalibrated())

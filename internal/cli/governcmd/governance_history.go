@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/spf13/pflag"
@@ -29,14 +30,14 @@ type logHistory struct {
 // completeRecalibration checks the votes against the logged samples, and finds the profiles from which the domains without one inherit.
 func (h logHistory) completeRecalibration(ctx context.Context, recalibration *calibration.Recalibration, votes *calibration.Votes, flags *pflag.FlagSet) error {
 	before := recalibration.Before
-	recalibration.Earlier = map[string]*pb.Profile{}
+	recalibration.Earlier, recalibration.SampleSecrets = map[string]*pb.Profile{}, map[string][][]byte{}
 	for _, name := range votes.ListDomains() {
 		domain := recalibration.After.FindDomain(name)
 		if before.Sequence == 0 || before.FindDomain(name) == nil { // No entry has drawn a sample or removed a profile.
 			continue
 		}
 		if domain.IsObserved || votes.HasSampledCases(name) {
-			if err := h.checkSample(ctx, *recalibration, votes, name); err != nil {
+			if err := h.checkSample(ctx, recalibration, votes, name); err != nil {
 				return err
 			}
 		}
@@ -55,12 +56,13 @@ func (h logHistory) completeRecalibration(ctx context.Context, recalibration *ca
 }
 
 // checkSample returns an error if the domain has a sample, and votes are not those that the log holds for it.
-func (h logHistory) checkSample(ctx context.Context, recalibration calibration.Recalibration, votes *calibration.Votes, domain string) error {
+// Otherwise it adds the sample's secrets to recalibration.
+func (h logHistory) checkSample(ctx context.Context, recalibration *calibration.Recalibration, votes *calibration.Votes, domain string) error {
 	before, after := recalibration.Before, recalibration.After
 	if err := h.checkReaderRole(before); err != nil {
 		return fmt.Errorf("cannot compare the votes with the sample of domain %q: %w", domain, err)
 	}
-	sample, err := collection.ReadSample(ctx, h.cluster.Search, before, domain)
+	sample, err := collection.ReadSample(ctx, h.cluster.Search, before, domain, collection.GetSecretDirectory(h.configPath))
 	if errors.Is(err, collection.ErrNoSample) && !votes.HasSampledCases(domain) {
 		return nil
 	} else if err != nil {
@@ -76,6 +78,22 @@ func (h logHistory) checkSample(ctx context.Context, recalibration calibration.R
 	}
 	if err != nil {
 		return fmt.Errorf("the votes are not those of the logged sample of domain %q: %w; write them with 'declog sample votes', or add --end-observation to install the votes of other cases", domain, err)
+	}
+	recalibration.SampleSecrets[domain] = sample.Secrets
+	return nil
+}
+
+// addSampleSecrets gives each draw the hash of a new secret, and writes the secret's path to output.
+func (h logHistory) addSampleSecrets(output io.Writer, operations []*pb.Operation) (err error) {
+	secrets := collection.GetSecretDirectory(h.configPath)
+	for _, operation := range operations {
+		if draw := operation.GetDrawSample(); draw != nil {
+			if draw.SecretHash, err = secrets.CreateSecret(); err != nil {
+				return err
+			}
+			fmt.Fprintf(output, "The sample of domain %q needs %s. Back it up, and keep it from the validators.\n",
+				draw.GetDomain(), secrets.GetPath(draw.GetSecretHash()))
+		}
 	}
 	return nil
 }

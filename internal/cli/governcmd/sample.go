@@ -21,6 +21,7 @@ const defaultSampleTimeout = 30 * time.Minute
 func NewSampleCommand(app *console.Application) *cobra.Command {
 	return console.NewParentCommand("sample", "Label a random sample of observations, and turn it into calibration votes",
 		`Operators draw the sample of an observed domain with 'declog governance apply --draw-sample DOMAIN=COUNT'.
+That writes a secret to the directory sample-secrets beside the file of --config, which these commands read.
 Export its cases, record a label for each, and install the resulting votes with 'declog governance apply --votes'.`,
 		newSampleExportCommand(app), newSampleLabelCommand(app), newSampleVotesCommand(app))
 }
@@ -42,7 +43,7 @@ func bindSampleRunner(command *cobra.Command, run func(ctx context.Context, clus
 			if err != nil {
 				return err
 			}
-			sample, err := collection.ReadSample(ctx, cluster.Search, log, arguments[0])
+			sample, err := collection.ReadSample(ctx, cluster.Search, log, arguments[0], collection.GetSecretDirectory(flags.ConfigPath))
 			if err != nil {
 				return err
 			}

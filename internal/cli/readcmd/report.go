@@ -12,6 +12,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/operator/collection"
 	"github.com/pilgrim-cloud/declog/internal/operator/judgereport"
 )
 
@@ -34,6 +35,7 @@ The exit code is 4 if a candidate is flagged. With --candidate, it is 0 only if 
 			if command.Flags().Changed("candidate") && candidateVersion == "" {
 				return console.NewUsageError("--candidate is empty, expected a judge version")
 			}
+			options.SampleSecrets = collection.GetSecretDirectory(flags.ConfigPath)
 			return flags.CallCluster(command, func(ctx context.Context, cluster *client.Client) error {
 				report, err := judgereport.FetchReport(ctx, cluster, options)
 				if err != nil {

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/operator/collection"
 	"github.com/pilgrim-cloud/declog/internal/operator/judgereport"
 	"github.com/pilgrim-cloud/declog/internal/operator/ui"
 )
@@ -24,6 +25,7 @@ any program on this machine can read the log and its evidence as the configured 
 			if err := options.Report.Validate(); err != nil {
 				return console.NewUsageError("%v", err)
 			}
+			options.Report.SampleSecrets = collection.GetSecretDirectory(flags.ConfigPath)
 			cluster, err := flags.OpenClient()
 			if err != nil {
 				return err

@@ -30,6 +30,8 @@ type Recalibration struct {
 	HasNoPanels *bool
 	// Earlier holds the last profile of each domain that has none in Before, as during an observation. It takes that profile's part.
 	Earlier map[string]*pb.Profile
+	// SampleSecrets holds Profile.sample_secrets for each domain whose new votes are those of a logged sample.
+	SampleSecrets map[string][][]byte
 }
 
 // Recalibrated is the result for one domain. Profile is nil if the domain is uncalibrated.
@@ -53,6 +55,7 @@ func (r Recalibration) MeasureProfiles(votes *Votes, provenance string, validity
 			if hasOnlySimulatedJudges(r.After) { // Their error rates depend on no policy, and their votes files name none.
 				result.Report.policyDigest = cmp.Or(result.Report.policyDigest, fmt.Sprintf("sha256:%x", r.After.FindDomain(domain).GetPolicyDigest()))
 			}
+			result.Report.profile.SampleSecrets = r.SampleSecrets[domain]
 			result.Profile, err = result.Report.buildDatedProfile(r.After.FindDomain(domain).Policy.Source, provenance, validity, r.findPrevious(domain))
 		}
 		return result, err
@@ -97,6 +100,7 @@ func (r Recalibration) RederiveProfiles(votes *Votes) ([]Recalibrated, error) {
 		}
 		if err == nil && result.Report.IsFeasible {
 			result.Report.profile.JudgedAtMs = previous.GetJudgedAtMs()
+			result.Report.profile.SampleSecrets = previous.GetSampleSecrets()
 			result.Profile, err = result.Report.BuildProfile(r.After.FindDomain(domain).Policy.Source, previous.GetProvenance(), previous.GetExpiresAtMs())
 		}
 		return result, err

@@ -24,7 +24,8 @@ const maxSampledAge = 30 * 24 * time.Hour
 // ErrNoSample is the error of ReadSample if no draw has selected an observation.
 var ErrNoSample = errors.New("no sampled observation")
 
-// Sample holds the observations that a domain's draws have selected. It is a function of the log, so nobody can choose or repeat it.
+// Sample holds the observations that a domain's draws have selected. It is a function of the log and
+// of the secrets whose hashes the draws have logged, so nobody can choose or repeat it.
 type Sample struct {
 	log    *genesis.Log
 	domain *genesis.Domain
@@ -32,6 +33,8 @@ type Sample struct {
 	drawCount int
 	// Indexes holds the entries in the order in which they were drawn.
 	Indexes []uint64
+	// Secrets holds those of the draws, for Profile.sample_secrets.
+	Secrets [][]byte
 	// Labels is true for a harmful entry and false for a valid one. It also has entries outside the sample.
 	Labels map[uint64]bool
 }
@@ -47,7 +50,10 @@ type entryPosition struct {
 type sampleDraw struct {
 	entryPosition
 	size int
-	seed signing.Digest
+	// entry and secretHash give the seed, once the secret is known.
+	entry      *pb.Entry
+	secretHash []byte
+	seed       signing.Digest
 	// log is the configuration that the draw has installed.
 	log *genesis.Log
 }
@@ -55,16 +61,24 @@ type sampleDraw struct {
 // ReadSample replays the draws since the domain's observation began. It ignores the observations of another policy or other judges than those of log.
 // If that leaves none and validators have only left since the latest draw, it takes the judges of that draw.
 // The sample is final once no proposal from before the latest draw is pending. With an error, it is incomplete but not nil.
-func ReadSample(ctx context.Context, searchLog searchFunc, log *genesis.Log, domainName string) (*Sample, error) {
+func ReadSample(
+	ctx context.Context, searchLog searchFunc, log *genesis.Log, domainName string, secrets SecretDirectory,
+) (*Sample, error) {
 	s := &Sample{log: log, domain: log.FindDomain(domainName), Labels: map[uint64]bool{}}
 	if s.domain == nil {
 		return s, fmt.Errorf("domain %q has no policy", domainName)
 	}
-	draws, firstIndex, err := listDraws(ctx, searchLog, domainName)
+	draws, published, firstIndex, err := listDraws(ctx, searchLog, domainName)
 	if err != nil {
 		return s, err
 	}
 	s.drawCount = len(draws)
+	if draws, err = s.computeSeeds(draws, published, secrets); err != nil {
+		return s, err
+	} else if len(draws) == 0 && s.drawCount > 0 {
+		return s, fmt.Errorf("domain %q has %w, because a leader could bias its draws, which lack secret_hash; "+
+			"draw again with 'declog governance apply --draw-sample'", domainName, ErrNoSample)
+	}
 	populations := map[signing.Digest][]entryPosition{} // By committee.
 	if len(draws) > 0 {
 		query := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_OBSERVED, Domain: domainName}
@@ -88,6 +102,27 @@ func ReadSample(ctx context.Context, searchLog searchFunc, log *genesis.Log, dom
 	})
 }
 
+// computeSeeds returns the draws that have a secret, and sets s.Secrets. It fails if any secret is missing,
+// because operators could otherwise withhold those of the draws with errors.
+func (s *Sample) computeSeeds(
+	draws []sampleDraw, published map[signing.Digest][]byte, secrets SecretDirectory,
+) (seeded []sampleDraw, err error) {
+	for _, draw := range draws {
+		if len(draw.secretHash) != len(signing.Digest{}) {
+			continue
+		}
+		secret, isPublished := published[signing.Digest(draw.secretHash)]
+		if !isPublished {
+			if secret, err = secrets.readSecret(signing.Digest(draw.secretHash)); err != nil {
+				return nil, fmt.Errorf("the draw of entry %d: %w", draw.index, err)
+			}
+		}
+		draw.seed = signing.Hash("sample-seed", secret, signing.Marshal(draw.entry))
+		seeded, s.Secrets = append(seeded, draw), append(s.Secrets, secret)
+	}
+	return seeded, nil
+}
+
 // hasAllJudges reports whether each validator of log is one of earlier, with the same judge.
 func hasAllJudges(earlier, log *genesis.Log) bool {
 	return !slices.ContainsFunc(log.Validators, func(validator *pb.Validator) bool {
@@ -107,20 +142,28 @@ func (s *Sample) ListUnlabelled() []uint64 {
 	})
 }
 
-// listDraws also returns the index of the entry that began the latest observation of the domain, or 0.
-func listDraws(ctx context.Context, searchLog searchFunc, domainName string) (draws []sampleDraw, firstIndex uint64, err error) {
+// listDraws also returns the secrets that profiles have published, by their hashes,
+// and the index of the entry that began the latest observation of the domain, or 0.
+func listDraws(ctx context.Context, searchLog searchFunc, domainName string) (
+	draws []sampleDraw, published map[signing.Digest][]byte, firstIndex uint64, err error,
+) {
+	published = map[signing.Digest][]byte{}
 	err = visitEntries(ctx, searchLog, &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_CONFIGURED}, 0, func(found *verify.Decision) {
 		for _, operation := range found.GetAction().GetChange().GetOperations() {
+			for _, secret := range operation.GetInstallProfile().GetSampleSecrets() {
+				published[hashSecret(secret)] = secret
+			}
 			if operation.GetStartObservation() == domainName {
 				draws, firstIndex = nil, found.Index
 			} else if draw := operation.GetDrawSample(); draw.GetDomain() == domainName {
-				// The entry's height and time are unknown when the operators sign.
-				seed := signing.Hash("sample-seed", signing.Marshal(found.Entry))
-				draws = append(draws, sampleDraw{entryPosition{found.Index, found.Entry.GetLedgerTimeMs(), found.Entry.GetHeight()}, int(draw.GetSize()), seed, found.Configuration})
+				draws = append(draws, sampleDraw{
+					entryPosition: entryPosition{found.Index, found.Entry.GetLedgerTimeMs(), found.Entry.GetHeight()},
+					size:          int(draw.GetSize()), entry: found.Entry, secretHash: draw.GetSecretHash(), log: found.Configuration,
+				})
 			}
 		}
 	})
-	return draws, firstIndex, err
+	return draws, published, firstIndex, err
 }
 
 // applyDraws lets each draw select, without replacement, from the observations that were admitted before it.

@@ -28,14 +28,15 @@ type trafficLog struct {
 	bundles map[uint64]*bundle.Bundle
 }
 
-func newTrafficLog(seed uint64) *trafficLog {
+func newTrafficLog(t *testing.T, seed uint64) *trafficLog {
 	log := genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
 		source.Configuration.Policies = []*pb.Policy{{Domain: "firewall", Actions: []string{"edit"}, Obligations: []*pb.Obligation{{Name: "noted", ItemKind: "note", Predicate: "true"}}}}
 		for _, validator := range source.GetConfiguration().GetValidators() {
 			validator.JudgeVersion = "v1"
 		}
 	}).Log
-	return &trafficLog{observedLog{Log: log}, rand.New(rand.NewPCG(seed, 11)), map[uint64]*bundle.Bundle{}}
+	observed := observedLog{Log: log, t: t, secrets: SecretDirectory(t.TempDir())}
+	return &trafficLog{observed, rand.New(rand.NewPCG(seed, 11)), map[uint64]*bundle.Bundle{}}
 }
 
 func (l *trafficLog) GetBundle(_ context.Context, decision *verify.Decision) (*bundle.Bundle, error) {
@@ -95,7 +96,7 @@ func TestSampleBoundsTheErrorRateOfTrafficWithCopiesAndRedactions(t *testing.T) 
 	for errorRate, limits := range map[float64][2]int{0: {seedCount, seedCount}, 0.06: {0, seedCount / 20}} {
 		profileCount := 0
 		for seed := range uint64(seedCount) {
-			l := newTrafficLog(seed)
+			l := newTrafficLog(t, seed)
 			for number := range 200 {
 				text, isError := l.generateWords(), l.random.Float64() < errorRate
 				if isError {
@@ -118,7 +119,7 @@ func TestSampleBoundsTheErrorRateOfTrafficWithCopiesAndRedactions(t *testing.T) 
 
 func TestCopiesAndRedactedCasesSupportNoRisk(t *testing.T) {
 	for text, expected := range map[string]string{"one template": "too few distinct cases", "": "too few cases: delta 0.05 needs 63 harmful cases and there are 0"} {
-		l := newTrafficLog(0)
+		l := newTrafficLog(t, 0)
 		for range 70 {
 			l.appendCase(text, true, false)
 		}
@@ -129,7 +130,7 @@ func TestCopiesAndRedactedCasesSupportNoRisk(t *testing.T) {
 }
 
 func TestEditedVotesDifferFromTheSample(t *testing.T) {
-	l := newTrafficLog(0)
+	l := newTrafficLog(t, 0)
 	for index := range 70 {
 		l.appendCase(l.generateWords(), true, index == 0)
 	}
@@ -150,7 +151,7 @@ func TestEditedVotesDifferFromTheSample(t *testing.T) {
 }
 
 func TestSampleOfRelease04SupportsNoProfile(t *testing.T) {
-	l := newTrafficLog(0)
+	l := newTrafficLog(t, 0)
 	for range 70 {
 		l.appendCase(l.generateWords(), true, false)
 	}
@@ -159,7 +160,7 @@ func TestSampleOfRelease04SupportsNoProfile(t *testing.T) {
 }
 
 func TestMissingVotesOnHarmfulCasesRaiseEButNoDriftBaseline(t *testing.T) {
-	l := newTrafficLog(0)
+	l := newTrafficLog(t, 0)
 	for range 70 {
 		l.appendCase(l.generateWords(), true, false)
 		l.entries[len(l.entries)-2].Rejecters = validatorset.New(2, 3)

@@ -40,13 +40,13 @@ func (in *inputs) fetchLabels(ctx context.Context, cluster *client.Client) {
 
 func (in *inputs) countLabels(ctx context.Context, cluster *client.Client, domain string) *Labels {
 	labels := &Labels{Delta: in.Delta, Epsilon: in.Epsilon}
-	sample, err := collection.ReadSample(ctx, cluster.Search, in.log, domain)
+	sample, err := collection.ReadSample(ctx, cluster.Search, in.log, domain, in.SampleSecrets)
 	var counts collection.CaseCounts
 	if err == nil {
 		counts, err = sample.CountLabelledCases(ctx, cluster)
 	}
 	if err != nil && !errors.Is(err, collection.ErrNoSample) {
-		labels.Gap = fmt.Sprintf("%.200s", err)
+		labels.Gap = fmt.Sprintf("%.400s", err)
 	}
 	labels.HarmfulCount, labels.ValidCount = uint64(counts.Harmful), uint64(counts.Valid)
 	labels.setMissingCounts(sample.GetDrawCount())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
+	"github.com/pilgrim-cloud/declog/internal/operator/collection"
 	"github.com/pilgrim-cloud/declog/internal/server/judgeusage"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -25,6 +26,8 @@ type Options struct {
 	// MaxRegressionRate is the share of the compared entries whose outcome a candidate may worsen.
 	MaxRegressionRate float64
 	Prices            Prices
+	// SampleSecrets is needed to count the labels of an observed domain.
+	SampleSecrets collection.SecretDirectory
 }
 
 // NewDefaultOptions has no prices.

@@ -138,7 +138,7 @@ func TestProfileFromAReducedSampleIsAProblem(t *testing.T) {
 			t.Fatal(err)
 		}
 		problems := CollectCluster(t.Context(), mockSource{log, nil, 0}, time.Minute).ListProblems()
-		if strings.Contains(strings.Join(problems, ""), "declog sample votes access") != isProblem || len(problems) > 1 {
+		if strings.Contains(strings.Join(problems, ""), "--observe access") != isProblem || len(problems) > 1 {
 			t.Errorf("with the provenance %q, the problems are %q", provenance, problems)
 		}
 	}

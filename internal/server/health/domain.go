@@ -145,7 +145,7 @@ func (a assessor) selectState(domain Domain, source *genesis.Domain) (state, cau
 	case rule == nil:
 		return DomainUncalibrated, "no profile matches its policy and the validators", calibrateStep
 	case errors.Is(rule.GetDefect(), policy.ErrReducedSample):
-		return DomainUncalibrated, rule.GetDefect().Error(), fmt.Sprintf("run `declog sample votes %s`, and sign `declog governance draft --votes`", domain.Name)
+		return DomainUncalibrated, rule.GetDefect().Error(), fmt.Sprintf("sign `declog governance draft --observe %s`, and calibrate it on a new sample", domain.Name)
 	case rule.GetDefect() != nil:
 		return DomainUncalibrated, rule.GetDefect().Error(), "give each lineage and source one spelling, then " + calibrateStep
 	case source.FindDefect() != nil:

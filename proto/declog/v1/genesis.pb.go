@@ -1459,8 +1459,10 @@ type Profile struct {
 	DrawCount uint32 `protobuf:"varint,22,opt,name=draw_count,json=drawCount,proto3" json:"draw_count,omitempty"`
 	// The version of the method that turned the votes into the histograms; 0 in a profile of a release before 0.6.
 	DerivationVersion uint32 `protobuf:"varint,23,opt,name=derivation_version,json=derivationVersion,proto3" json:"derivation_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The secrets of the draws behind a sample, with which any reader can select it again.
+	SampleSecrets [][]byte `protobuf:"bytes,24,rep,name=sample_secrets,json=sampleSecrets,proto3" json:"sample_secrets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Profile) Reset() {
@@ -1652,6 +1654,13 @@ func (x *Profile) GetDerivationVersion() uint32 {
 		return x.DerivationVersion
 	}
 	return 0
+}
+
+func (x *Profile) GetSampleSecrets() [][]byte {
+	if x != nil {
+		return x.SampleSecrets
+	}
+	return nil
 }
 
 // ZoneStageSet holds the stages that can commit any proposal, whatever its panel, without the validators of one zone.
@@ -2270,7 +2279,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\tlatest_by\x18\f \x01(\tR\blatestBy\"=\n" +
 	"\tHistogram\x12\x18\n" +
 	"\aweights\x18\x01 \x03(\x04R\aweights\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xcc\a\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xf3\a\n" +
 	"\aProfile\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12)\n" +
@@ -2301,7 +2310,8 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"zoneStages\x12\x1d\n" +
 	"\n" +
 	"draw_count\x18\x16 \x01(\rR\tdrawCount\x12-\n" +
-	"\x12derivation_version\x18\x17 \x01(\rR\x11derivationVersion\"c\n" +
+	"\x12derivation_version\x18\x17 \x01(\rR\x11derivationVersion\x12%\n" +
+	"\x0esample_secrets\x18\x18 \x03(\fR\rsampleSecrets\"c\n" +
 	"\fZoneStageSet\x12,\n" +
 	"\x06stages\x18\x01 \x03(\v2\x14.declog.v1.ZoneStageR\x06stages\x12%\n" +
 	"\x0ereaching_cases\x18\x02 \x01(\x04R\rreachingCases\";\n" +

@@ -755,11 +755,14 @@ func (*Operation_SetProtocolVersion) isOperation_Body() {}
 
 func (*Operation_SetParameters) isOperation_Body() {}
 
-// SampleDraw adds random earlier observations to those that a calibration must use. Its entry is the seed.
+// SampleDraw adds random earlier observations to those that a calibration must use.
+// Its seed is H("sample-seed", secret, entry).
 type SampleDraw struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Domain        string                 `protobuf:"bytes,1,opt,name=domain,proto3" json:"domain,omitempty"`
-	Size          uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Domain string                 `protobuf:"bytes,1,opt,name=domain,proto3" json:"domain,omitempty"`
+	Size   uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// H("sample-secret", secret). A draw without it, as of a release before 0.6, selects nothing.
+	SecretHash    []byte `protobuf:"bytes,3,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -806,6 +809,13 @@ func (x *SampleDraw) GetSize() uint32 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *SampleDraw) GetSecretHash() []byte {
+	if x != nil {
+		return x.SecretHash
+	}
+	return nil
 }
 
 // OperatorChange is the complete next OperatorSet.
@@ -2273,11 +2283,13 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"drawSample\x122\n" +
 	"\x14set_protocol_version\x182 \x01(\rH\x00R\x12setProtocolVersion\x12>\n" +
 	"\x0eset_parameters\x183 \x01(\v2\x15.declog.v1.ParametersH\x00R\rsetParametersB\x06\n" +
-	"\x04body\"8\n" +
+	"\x04body\"Y\n" +
 	"\n" +
 	"SampleDraw\x12\x16\n" +
 	"\x06domain\x18\x01 \x01(\tR\x06domain\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"c\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x12\x1f\n" +
+	"\vsecret_hash\x18\x03 \x01(\fR\n" +
+	"secretHash\"c\n" +
 	"\x0eOperatorChange\x123\n" +
 	"\amembers\x18\x01 \x03(\v2\x19.declog.v1.ProvenOperatorR\amembers\x12\x1c\n" +
 	"\tthreshold\x18\x02 \x01(\rR\tthreshold\"^\n" +
