@@ -203,6 +203,8 @@ func (s State) DescribeDomain(name string, timeMs int64) string {
 		return "observed: nothing commits, and gateways pass its calls"
 	case domain.Rule == nil:
 		return "uncalibrated: no profile for its policy and the validators"
+	case domain.FindDefect() != nil:
+		return "uncalibrated: " + domain.FindDefect().Error()
 	case !domain.Rule.IsInForce(timeMs):
 		return "uncalibrated: the profile expired at " + formatTime(domain.Rule.Profile.GetExpiresAtMs())
 	default:

@@ -95,6 +95,7 @@ func TestUpgrade(t *testing.T) {
 		stopDeparted := c.startNodes("validator-07")
 		c.runCommand("governance apply --upgrade" + operatorFlags)
 		stopDeparted()
+		c.replaceOutdatedProfile()
 		c.requireCommit("after-upgrade")
 		// The released policies do not know the member terraform of a change, so operators decide.
 		plan := require.Value(filepath.Abs("../examples/terraform/plan.json")) + " --workspace plan.declog"
@@ -127,9 +128,10 @@ func TestUpgradeFromVersion2(t *testing.T) {
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)
 	// The fourth proposal of the refused change exceeds the attempt limit.
+	// The last valid one is undecided at the stop, and its profile commits nothing after the upgrade.
 	for stop, expected := range map[string][]string{
-		"sigterm": {"committed", "refused"},
-		"sigkill": {"committed", "refused", "committed", "refused", "committed", "attempt_limit"},
+		"sigterm": {"uncalibrated", "refused"},
+		"sigkill": {"committed", "refused", "committed", "refused", "uncalibrated", "attempt_limit"},
 	} {
 		t.Run(stop, func(t *testing.T) {
 			c := unpackCluster(t, executable, "version2", stop)
@@ -146,6 +148,7 @@ func TestUpgradeFromVersion2(t *testing.T) {
 			}
 			c.checkHistory()
 			c.attestEvidence()
+			c.replaceOutdatedProfile()
 			c.requireCommit("after-upgrade")
 			c.runCommand("audit --receipt observed/last-receipt.json" + clientFlags)
 			if stop == "sigkill" { // The release's own verifier refused these entries.
@@ -165,7 +168,7 @@ func TestUpgradeFromVersion3(t *testing.T) {
 	for _, stop := range []string{"sigterm", "sigkill"} {
 		t.Run(stop, func(t *testing.T) {
 			c := unpackCluster(t, executable, "version3", stop)
-			c.continueSavedLog()
+			c.continueSavedLog(true)
 			unclaimed := c.parseEntries(c.runCommand("verify observed/certificates/unclaimed-commit.json --json --genesis cluster/genesis.json"))[0]
 			if output := c.runCommand("explain " + strconv.Itoa(unclaimed.Index) + clientFlags); !strings.Contains(output, "precedes the upgrade to protocol version 4") {
 				t.Errorf("explain prints\n%s\nexpected that the gate denies the release's commit", output)
@@ -176,7 +179,8 @@ func TestUpgradeFromVersion3(t *testing.T) {
 }
 
 // continueSavedLog starts a cluster of release 0.3 or later, compares it with what the release had answered, and commits.
-func (c *savedCluster) continueSavedLog() {
+// With hasOutdatedProfile, the valid proposal that was undecided at the stop escalates.
+func (c *savedCluster) continueSavedLog(hasOutdatedProfile bool) {
 	for index := range 8 {
 		c.startNodes("validator-0" + strconv.Itoa(index))
 	}
@@ -184,11 +188,18 @@ func (c *savedCluster) continueSavedLog() {
 	for _, entry := range c.waitForStoredProposals() {
 		actual = append(actual, cmp.Or(entry.EscalationReason, entry.Outcome))
 	}
-	if expected := []string{"committed", "refused", "committed", "refused", "committed", "attempt_limit"}[:max(len(actual), 2)]; !slices.Equal(actual, expected) {
+	expected := []string{"committed", "refused", "committed", "refused", "committed", "attempt_limit"}[:max(len(actual), 2)]
+	if hasOutdatedProfile {
+		expected[len(expected)-2] = "uncalibrated"
+	}
+	if !slices.Equal(actual, expected) {
 		c.t.Errorf("stored proposals have the results %q, expected %q", actual, expected)
 	}
 	c.checkHistory()
 	c.attestEvidence()
+	if hasOutdatedProfile {
+		c.replaceOutdatedProfile()
+	}
 	c.requireCommit("after-upgrade")
 	c.runCommand("audit --receipt observed/last-receipt.json" + clientFlags)
 	c.requireFailure("evidence "+c.readFile("observed/redacted.txt")+" --output redacted"+clientFlags, "redacted")

@@ -25,7 +25,7 @@ func checkUpgradeWithClaims(t *testing.T, version string) {
 	for _, stop := range []string{"sigterm", "sigkill"} {
 		t.Run(stop, func(t *testing.T) {
 			c := unpackCluster(t, executable, version, stop)
-			c.continueSavedLog()
+			c.continueSavedLog(version == "version4")
 			c.checkRedactionsOfRationales()
 
 			c.requireOutput("restrictions list"+clientFlags, "firewall/frozen*")

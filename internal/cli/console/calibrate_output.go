@@ -119,6 +119,10 @@ func (app *Application) ReportProfiles(log *genesis.Log) map[string]profileSumma
 			app.PrintText("  %-9s uncalibrated", domain.Name)
 			continue
 		}
+		if defect := domain.FindDefect(); defect != nil {
+			app.PrintText("  %-9s uncalibrated: %v; see `declog status`", domain.Name, defect)
+			continue
+		}
 		summary := profileSummary{
 			Threshold: domain.Rule.Threshold, TotalWeight: domain.Rule.TotalWeight,
 			Delta:   float64(domain.Rule.Profile.GetDeltaPpb()) / policy.Billion,
