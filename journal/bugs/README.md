@@ -35,7 +35,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [L26](l26-uncounted-draw.md) | Closed | liars together with lost disks could give an uncounted draw |
 | [L27](l27-history-exceeds-limit.md) | Closed | the history of writes exceeded its limit |
 | [L30](l30-dropped-proposal-uses-attempt.md) | Open | a proposal that an epoch change drops uses an attempt (open) |
-| [L31](l31-receipt-does-not-prove-waiver.md) | Open | a receipt did not prove its waiver |
+| [L31](l31-receipt-does-not-prove-waiver.md) | Closed | a receipt did not prove its waiver |
 | [L33](l33-slow-link-test.md) | Closed | the test of slow links accepted needless leader changes |
 | [L34](l34-mutant-pattern.md) | Closed | a mutant accepts either of two failures |
 | [L38](l38-harmful-commits-in-tests.md) | Closed | two tests permit harmful commits |
@@ -85,7 +85,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-9](v5-9-successor-restores-operator.md) | Closed | `successor` restored a removed operator |
 | [V5-10](v5-10-successor-drops-restrictions.md) | Closed | a successor silently ended quarantines and restrictions |
 | [V5-11](v5-11-sample-drops-errors.md) | Closed | the sample dropped wrong endorsements as near-duplicates |
-| [V5-12](v5-12-missing-votes-weaken-profile.md) | Open | missing votes lowered the threshold and removed vetoes |
+| [V5-12](v5-12-missing-votes-weaken-profile.md) | Closed | missing votes lowered the threshold and removed vetoes |
 | [V5-13](v5-13-redacted-cases-count.md) | Closed | after a redaction, cases that no judge saw counted as caught |
 | [V5-14](v5-14-observation-drops-settings.md) | Closed | an observation dropped the settings of the last profile |
 | [V5-15](v5-15-agents-lose-rejections.md) | Closed | The shipped agents turned a rejection into an abstention or an endorsement |
@@ -270,7 +270,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-197](v5-197-unanswered-mcp-handshake.md) | Closed | One unanswered `initialize` blocked all writes to an MCP server |
 | [V5-198](v5-198-rationales-after-quorum-loss.md) | Closed | Rationales stay undispersed after a brief loss of the quorum |
 | [V5-199](v5-199-repaired-hole-needs-restart.md) | Closed | Intact blocks above a repaired hole are ignored until another restart |
-| [V5-200](v5-200-backup-with-extra-slash.md) | Open | A backup inside the deleted resource commits with a fourth slash |
+| [V5-200](v5-200-backup-with-extra-slash.md) | Closed | A backup inside the deleted resource commits with a fourth slash |
 | [V5-201](v5-201-late-pull-responses.md) | Closed | Late responses to pulls kept a slow link full |
 | [V5-202](v5-202-forced-replacement-hides-departure.md) | Closed | After a forced second replacement, `member handover` omitted an unfinished departure |
 | [V5-203](v5-203-upgrade-blocks-changes.md) | Open | After the upgrade, a change is refused if the last epoch of release 0.4 removed a validator |
@@ -363,9 +363,9 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-462](v5-462-redaction-test-without-a-control.md) | Closed | a test of a redaction passed with any key |
 | [V5-463](v5-463-partial-partition-in-backlog.md) | Open | a partial partition during a backlog escalates valid proposals |
 | [V5-441](v5-441-single-use-denial-spares-other-changes.md) | Closed | under a policy without `single_use`, a denial withdrew only its own change |
-| [V5-442](v5-442-leader-biases-sample.md) | Open | a lying leader can choose among the samples of a draw |
+| [V5-442](v5-442-leader-biases-sample.md) | Closed | a lying leader can choose among the samples of a draw |
 | [V5-443](v5-443-s3-prefix-refuses-deletions.md) | Closed | some values of `resource_prefix` made the policy refuse every deletion |
-| [V5-444](v5-444-valid-backup-is-refused.md) | Open | a valid backup in an unknown notation is refused |
+| [V5-444](v5-444-valid-backup-is-refused.md) | Closed | a valid backup in an unknown notation is refused |
 | [V5-445](v5-445-clock-wait-throttles-calls.md) | Closed | a gateway with a slow clock throttled valid calls |
 | [V5-446](v5-446-clock-wait-consumes-timeout.md) | Closed | the wait for the validators' clocks consumed a result's timeout |
 | [V5-420](v5-420-template-fails-on-secret.md) | Closed | a fallback of `try` showed that a template had failed on a secret |
