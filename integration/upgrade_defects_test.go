@@ -61,7 +61,8 @@ func TestUpgradedLogCommitsNoDeletionUntilItsPolicyIsReplaced(t *testing.T) {
 				stores + `"location":"` + resource + `.backup_2024"}`,
 		} {
 			require.NoError(t, os.WriteFile(filepath.Join(c.directory, kind+".json"), []byte(record), 0o600))
-			c.runCommand("attest " + kind + ".json --current --kind " + kind + " --resource " + resource + clientFlags)
+			c.runCommand("attest " + kind + ".json --current --kind " + kind + " --resource " + resource +
+				" --config cluster/client.toml")
 			items = append(items, fmt.Sprintf(`{"kind":%q,"file":"%[1]s.json"}`, kind))
 		}
 		proposal := `{"change":{` + change + `},"evidence":[` + strings.Join(items, ",") + "]}"
