@@ -93,7 +93,7 @@ func (s Survey) checkHandover(incomplete validatorset.Set, accepted AcceptedLoss
 	if !outdated.IsEmpty() {
 		return fmt.Errorf("the validators %q run a release that reports neither ordered changes nor the handover of rationales; upgrade them, and keep the disks of departed validators", s.ListNames(outdated))
 	}
-	var causes []error
+	causes := []error{s.checkObjectStores(s.Epoch, s.Epoch, validatorset.Set{})}
 	if !accepted.Rationales {
 		causes = append(causes, checkDepartures(s.ListUnfinishedDepartures()))
 	}

@@ -141,7 +141,7 @@ func selectMedianDomains(state governance.State, statuses []*pb.GetStatusRespons
 
 // ListProblems returns an empty list only if every domain is known to be able to commit, and no history is known to be unreadable.
 func (c *Cluster) ListProblems() []string {
-	problems := append([]string{}, c.observedProblems...)
+	problems := append([]string{}, slices.Concat(c.observedProblems, c.listSharedStoreProblems())...)
 	if reportCount, description := c.describeSecondHistory(); reportCount > c.Log.ByzantineCount {
 		problems = append(problems, description)
 	}
@@ -169,7 +169,7 @@ func (c *Cluster) ListProblems() []string {
 
 // ListWarnings returns what weakens the guarantees of the commits that do occur.
 func (c *Cluster) ListWarnings() []string {
-	warnings := append([]string{}, slices.Concat(c.listLossWarnings(), c.listZoneWarnings(), c.listJudgeWarnings())...)
+	warnings := append([]string{}, slices.Concat(c.listLossWarnings(), c.listSharedStoreWarnings(), c.listZoneWarnings(), c.listJudgeWarnings())...)
 	addWarning := func(format string, arguments ...any) { warnings = append(warnings, fmt.Sprintf(format, arguments...)) }
 	if reportCount, description := c.describeSecondHistory(); reportCount > 0 && reportCount <= c.Log.ByzantineCount {
 		warnings = append(warnings, description)

@@ -74,6 +74,7 @@ type ArchiveStatus struct {
 	HotWindowBytes     uint64 `json:"hot_window_bytes"`
 	HotWindowFull      bool   `json:"hot_window_full"`
 	LeastRedundancy    *int32 `json:"least_redundancy,omitempty"`
+	ObjectStoreID      string `json:"object_store_id,omitempty"`
 	ObjectStoreError   string `json:"object_store_error,omitempty"`
 	ReadError          string `json:"read_error,omitempty"`
 	BuildError         string `json:"build_error,omitempty"`
@@ -100,6 +101,7 @@ func convertArchiveStatus(status *pb.ArchiveStatus) ArchiveStatus {
 		HotBytes:     status.HotBytes, HotWindowBytes: status.HotWindowBytes, HotWindowFull: status.HotWindowFull,
 		LeastRedundancy: status.LeastRedundancy, ObjectStoreError: status.ObjectStoreError, ReadError: status.ReadError, BuildError: status.BuildError,
 		UnindexedSegments: status.UnindexedSegments, IndexBytes: status.IndexBytes, IndexError: status.IndexError,
+		ObjectStoreID: status.ObjectStoreId,
 	}
 }
 

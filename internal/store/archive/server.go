@@ -30,7 +30,7 @@ const (
 	confirmationCharge = 16 << 10
 	// A byte of a span costs 1/repairChargeDivisor, so that a rebuild can fill a link of 10 Gbit/s.
 	repairChargeDivisor = 5
-	// A byte that is read for a fingerprint, and not sent, costs 1/fingerprintChargeDivisor.
+	// A byte that is read for a fingerprint or for confirms_object, and not sent, costs 1/fingerprintChargeDivisor.
 	fingerprintChargeDivisor = 20
 )
 
@@ -41,7 +41,7 @@ type server struct {
 	quotas, repairQuotas []readQuota
 	serveFingerprint     func(request *pb.SegmentReadRequest, done func(fingerprint []byte, readBytes int))
 	hasLostRows          func(segmentNumber uint64) bool
-	confirmObject        func(segmentNumber uint64, done func(isConfirmed bool))
+	confirmObject        func(segmentNumber uint64, done func(isConfirmed bool, readBytes uint64))
 	indexer              *index.Indexer
 	// readHotUnit answers a request with from_hot_tier. It passes done the content, or nil.
 	readHotUnit   func(request *pb.SegmentReadRequest, done func([]byte))
@@ -68,7 +68,7 @@ func newServer(env *environment.Environment) *server {
 }
 
 type readQuota struct {
-	queuedCount, queuedPageCount, queuedFingerprintCount int
+	queuedCount, queuedPageCount, queuedFingerprintCount, queuedConfirmationCount int
 	readquota.Quota
 }
 
@@ -82,7 +82,8 @@ func (s *server) ServeRead(peer int, request *pb.SegmentReadRequest, respond fun
 	isFingerprint := len(request.GetFingerprintSeed()) > 0
 	response, now := &pb.SegmentReadResponse{RequestId: request.GetRequestId()}, scheduler.GetElapsed()
 	isQueueFull := quota.queuedCount >= maxQueuedReads || request.GetRequestsRationalePage() && quota.queuedPageCount >= maxQueuedPageReads ||
-		isFingerprint && quota.queuedFingerprintCount >= repair.MaxActiveVerifications
+		isFingerprint && quota.queuedFingerprintCount >= repair.MaxActiveVerifications ||
+		request.GetConfirmsObject() && quota.queuedConfirmationCount >= repair.MaxActivePeerChecks
 	if !s.mayServe(peer, request) || isQueueFull || quota.GetDelay(now) > 0 {
 		if peer == s.env.Self {
 			scheduler.RunAfter(0, func() { respond(response) })
@@ -105,7 +106,12 @@ func (s *server) ServeRead(peer int, request *pb.SegmentReadRequest, respond fun
 	switch {
 	case request.GetConfirmsObject():
 		quota.ChargeBytes(now, confirmationCharge)
-		s.confirmObject(request.GetNumber(), finishConfirmation)
+		quota.queuedConfirmationCount++
+		s.confirmObject(request.GetNumber(), func(isConfirmed bool, readBytes uint64) {
+			quota.queuedConfirmationCount--
+			quota.ChargeBytes(scheduler.GetElapsed(), int(readBytes/fingerprintChargeDivisor))
+			finishConfirmation(isConfirmed)
+		})
 	case request.GetConfirmsOldRationale():
 		quota.ChargeBytes(now, confirmationCharge)
 		s.oldVotes.ConfirmVote(peer, request, finishConfirmation)

@@ -156,7 +156,7 @@ func (s *Service) Advance(state State) {
 	s.converter.ConvertEntries(state.OldHistory)
 	s.departures.ConvertEntries(state.OldHistory)
 	s.indexer.StartTasks()
-	s.repairer.Availability.PublishReport(s.repairer.GetUncountedSegments(), s.getUnstoredSegments(), state.MissingEntries)
+	s.repairer.PublishReport(s.getUnstoredSegments(), state.MissingEntries)
 	archived := s.sealer.Archived
 	if !s.repairer.GetUnreadableSegments().IsEmpty() {
 		archived = storage.Position{}
@@ -191,6 +191,8 @@ func (s *Service) HandleMessage(peer int, message *pb.ArchiveMessage) {
 		s.fetcher.HandleResponse(peer, body.ReadResponse)
 	case *pb.ArchiveMessage_Holdings:
 		s.repairer.Availability.AddReport(peer, body.Holdings)
+	case *pb.ArchiveMessage_SuspectSegment:
+		s.repairer.AddSuspect(peer, body.SuspectSegment)
 	}
 }
 

@@ -1265,6 +1265,7 @@ type ArchiveMessage struct {
 	//	*ArchiveMessage_ReadRequest
 	//	*ArchiveMessage_ReadResponse
 	//	*ArchiveMessage_Holdings
+	//	*ArchiveMessage_SuspectSegment
 	Body          isArchiveMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1334,6 +1335,15 @@ func (x *ArchiveMessage) GetHoldings() *Holdings {
 	return nil
 }
 
+func (x *ArchiveMessage) GetSuspectSegment() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*ArchiveMessage_SuspectSegment); ok {
+			return x.SuspectSegment
+		}
+	}
+	return 0
+}
+
 type isArchiveMessage_Body interface {
 	isArchiveMessage_Body()
 }
@@ -1350,11 +1360,18 @@ type ArchiveMessage_Holdings struct {
 	Holdings *Holdings `protobuf:"bytes,3,opt,name=holdings,proto3,oneof"`
 }
 
+type ArchiveMessage_SuspectSegment struct {
+	// The number of a segment of which a read by the sender has failed, or has had a wrong row from the receiver.
+	SuspectSegment uint64 `protobuf:"varint,4,opt,name=suspect_segment,json=suspectSegment,proto3,oneof"`
+}
+
 func (*ArchiveMessage_ReadRequest) isArchiveMessage_Body() {}
 
 func (*ArchiveMessage_ReadResponse) isArchiveMessage_Body() {}
 
 func (*ArchiveMessage_Holdings) isArchiveMessage_Body() {}
+
+func (*ArchiveMessage_SuspectSegment) isArchiveMessage_Body() {}
 
 // SegmentReadRequest asks for a byte range of the receiver's object.
 type SegmentReadRequest struct {
@@ -1387,7 +1404,7 @@ type SegmentReadRequest struct {
 	OldRationaleEntryIndex uint64 `protobuf:"varint,24,opt,name=old_rationale_entry_index,json=oldRationaleEntryIndex,proto3" json:"old_rationale_entry_index,omitempty"`
 	// With those two fields, a departed validator asks a member instead whether it may serve the text.
 	ConfirmsOldRationale bool `protobuf:"varint,25,opt,name=confirms_old_rationale,json=confirmsOldRationale,proto3" json:"confirms_old_rationale,omitempty"`
-	// Asks the receiver instead to verify the trailer of its object of the segment. The requester's eviction awaits that.
+	// Asks the receiver instead to compare its object of the segment with its digest. The requester's eviction awaits that.
 	ConfirmsObject bool `protobuf:"varint,26,opt,name=confirms_object,json=confirmsObject,proto3" json:"confirms_object,omitempty"`
 	// Asks instead for an object of the receiver's search index.
 	IndexObject   *IndexObjectRequest `protobuf:"bytes,40,opt,name=index_object,json=indexObject,proto3" json:"index_object,omitempty"`
@@ -1576,7 +1593,7 @@ type SegmentReadResponse struct {
 	// Part of the answer to old_rationale_digest: the entries whose rationales the peer converted before it departed.
 	ConvertedEntries *IndexRange `protobuf:"bytes,18,opt,name=converted_entries,json=convertedEntries,proto3" json:"converted_entries,omitempty"`
 	// The answer to confirms_old_rationale if the entry is not redacted, and has such a vote in the requester's custody.
-	// The answer to confirms_object if the trailer is correct, and the object counts as held.
+	// The answer to confirms_object if the object matches its digest, and counts as held.
 	IsConfirmed   bool `protobuf:"varint,19,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1682,8 +1699,10 @@ type Holdings struct {
 	MissingSegments []*IndexRange `protobuf:"bytes,1,rep,name=missing_segments,json=missingSegments,proto3" json:"missing_segments,omitempty"`
 	// Indexes of entries that are not sealed.
 	MissingEntries *IndexRange `protobuf:"bytes,2,opt,name=missing_entries,json=missingEntries,proto3" json:"missing_entries,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in ArchiveStatus. While it is empty, missing_segments has all stored segments.
+	ObjectStoreId string `protobuf:"bytes,4,opt,name=object_store_id,json=objectStoreId,proto3" json:"object_store_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Holdings) Reset() {
@@ -1730,6 +1749,13 @@ func (x *Holdings) GetMissingEntries() *IndexRange {
 	return nil
 }
 
+func (x *Holdings) GetObjectStoreId() string {
+	if x != nil {
+		return x.ObjectStoreId
+	}
+	return ""
+}
+
 // ArchiveStatus is a validator's own account of its two tiers.
 type ArchiveStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1741,7 +1767,7 @@ type ArchiveStatus struct {
 	MissingSegments uint64 `protobuf:"varint,4,opt,name=missing_segments,json=missingSegments,proto3" json:"missing_segments,omitempty"`
 	HotBytes        uint64 `protobuf:"varint,5,opt,name=hot_bytes,json=hotBytes,proto3" json:"hot_bytes,omitempty"`
 	HotWindowBytes  uint64 `protobuf:"varint,6,opt,name=hot_window_bytes,json=hotWindowBytes,proto3" json:"hot_window_bytes,omitempty"`
-	// The shards that the least redundant data, hot or cold, can still lose: a lower bound from the validators' reports.
+	// The object stores or disks that the least redundant data can still lose: a lower bound from the validators' reports.
 	// It is absent for some seconds after a start.
 	LeastRedundancy *int32 `protobuf:"varint,7,opt,name=least_redundancy,json=leastRedundancy,proto3,oneof" json:"least_redundancy,omitempty"`
 	// The error of the latest write to the object store, if it failed.
@@ -1776,8 +1802,10 @@ type ArchiveStatus struct {
 	FinishedDepartures []string `protobuf:"bytes,63,rep,name=finished_departures,json=finishedDepartures,proto3" json:"finished_departures,omitempty"`
 	// The departed validators whose rationales from before protocol version 4 this validator, their successor, has yet to make durable.
 	UnconvertedDepartures []string `protobuf:"bytes,64,rep,name=unconverted_departures,json=unconvertedDepartures,proto3" json:"unconverted_departures,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The random ID in the validator's object store, or empty before it has read that. Validators with equal IDs share a store.
+	ObjectStoreId string `protobuf:"bytes,65,opt,name=object_store_id,json=objectStoreId,proto3" json:"object_store_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveStatus) Reset() {
@@ -1969,6 +1997,13 @@ func (x *ArchiveStatus) GetUnconvertedDepartures() []string {
 		return x.UnconvertedDepartures
 	}
 	return nil
+}
+
+func (x *ArchiveStatus) GetObjectStoreId() string {
+	if x != nil {
+		return x.ObjectStoreId
+	}
+	return ""
 }
 
 // IndexManifest describes one run of a validator's search index. All validators compute the same one for the same segments.
@@ -2463,11 +2498,12 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x0fsteady_clock_ms\x18\x04 \x01(\x03R\rsteadyClockMs\"N\n" +
 	"\x16SegmentAcknowledgement\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\rR\tvalidator\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xd6\x01\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x81\x02\n" +
 	"\x0eArchiveMessage\x12B\n" +
 	"\fread_request\x18\x01 \x01(\v2\x1d.declog.v1.SegmentReadRequestH\x00R\vreadRequest\x12E\n" +
 	"\rread_response\x18\x02 \x01(\v2\x1e.declog.v1.SegmentReadResponseH\x00R\freadResponse\x121\n" +
-	"\bholdings\x18\x03 \x01(\v2\x13.declog.v1.HoldingsH\x00R\bholdingsB\x06\n" +
+	"\bholdings\x18\x03 \x01(\v2\x13.declog.v1.HoldingsH\x00R\bholdings\x12)\n" +
+	"\x0fsuspect_segment\x18\x04 \x01(\x04H\x00R\x0esuspectSegmentB\x06\n" +
 	"\x04body\"\xbf\x06\n" +
 	"\x12SegmentReadRequest\x12\x1d\n" +
 	"\n" +
@@ -2503,10 +2539,11 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x0erationale_page\x18\b \x01(\v2\x18.declog.v1.RationalePageR\rrationalePage\x12\"\n" +
 	"\rhas_lost_rows\x18\x11 \x01(\bR\vhasLostRows\x12B\n" +
 	"\x11converted_entries\x18\x12 \x01(\v2\x15.declog.v1.IndexRangeR\x10convertedEntries\x12!\n" +
-	"\fis_confirmed\x18\x13 \x01(\bR\visConfirmedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\x11\"\x92\x01\n" +
+	"\fis_confirmed\x18\x13 \x01(\bR\visConfirmedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\x11\"\xba\x01\n" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
-	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntriesJ\x04\b\x03\x10\x04\"\xb0\b\n" +
+	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\x12&\n" +
+	"\x0fobject_store_id\x18\x04 \x01(\tR\robjectStoreIdJ\x04\b\x03\x10\x04\"\xd8\b\n" +
 	"\rArchiveStatus\x12'\n" +
 	"\x0fsealed_segments\x18\x01 \x01(\x04R\x0esealedSegments\x12&\n" +
 	"\x0fsealed_log_size\x18\x02 \x01(\x04R\rsealedLogSize\x120\n" +
@@ -2535,7 +2572,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\flost_entries\x18= \x03(\v2\x15.declog.v1.IndexRangeR\vlostEntries\x123\n" +
 	"\x15unfinished_departures\x18> \x03(\tR\x14unfinishedDepartures\x12/\n" +
 	"\x13finished_departures\x18? \x03(\tR\x12finishedDepartures\x125\n" +
-	"\x16unconverted_departures\x18@ \x03(\tR\x15unconvertedDeparturesB\x13\n" +
+	"\x16unconverted_departures\x18@ \x03(\tR\x15unconvertedDepartures\x12&\n" +
+	"\x0fobject_store_id\x18A \x01(\tR\robjectStoreIdB\x13\n" +
 	"\x11_least_redundancyJ\x04\b \x10!J\x04\b!\x10\"\"\xdd\x01\n" +
 	"\rIndexManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
@@ -2694,6 +2732,7 @@ func file_declog_v1_archive_proto_init() {
 		(*ArchiveMessage_ReadRequest)(nil),
 		(*ArchiveMessage_ReadResponse)(nil),
 		(*ArchiveMessage_Holdings)(nil),
+		(*ArchiveMessage_SuspectSegment)(nil),
 	}
 	file_declog_v1_archive_proto_msgTypes[21].OneofWrappers = []any{}
 	file_declog_v1_archive_proto_msgTypes[24].OneofWrappers = []any{}

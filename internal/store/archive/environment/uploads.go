@@ -77,13 +77,12 @@ func (w *BucketWriter) RunWrite(write func() error, done func(error)) {
 	})
 }
 
-// putReadable uploads an object and reads its end back, because a store that accepts writes may refuse reads.
-func putReadable(bucket objectstore.Bucket, key string, object []byte) error {
+// putReadable uploads an object and reads it back from offset on, because a store that accepts writes may refuse reads.
+func putReadable(bucket objectstore.Bucket, key string, object []byte, offset int) error {
 	if err := bucket.Put(key, object); err != nil {
 		return err
 	}
-	offset := len(object) - format.ChecksumBytes
-	stored, err := bucket.GetRange(key, uint64(offset), format.ChecksumBytes)
+	stored, err := bucket.GetRange(key, uint64(offset), uint64(len(object)-offset))
 	if err == nil && !bytes.Equal(stored, object[offset:]) {
 		err = fmt.Errorf("%s: %w", key, objectstore.ErrCorruptObject)
 	}
@@ -111,6 +110,18 @@ func (e *Environment) copyStoredRows(segment *pb.Segment, object []byte, lostRow
 
 // PutObject overwrites with zeros the bundles that were redacted during the build of object, and uploads it.
 func (e *Environment) PutObject(segment *pb.Segment, object []byte, rows, lostRows format.EvidenceRows) error {
+	return e.putObject(segment, object, rows, lostRows, len(object)-format.ChecksumBytes)
+}
+
+// PutRebuiltObject is PutObject, and reads the whole object back. The hot window may lack its segment, in which case no
+// check before an eviction will.
+func (e *Environment) PutRebuiltObject(segment *pb.Segment, object []byte, rows, lostRows format.EvidenceRows) error {
+	return e.putObject(segment, object, rows, lostRows, 0)
+}
+
+func (e *Environment) putObject(
+	segment *pb.Segment, object []byte, rows, lostRows format.EvidenceRows, readBackOffset int,
+) error {
 	if len(lostRows) > 0 {
 		if err := e.copyStoredRows(segment, object, lostRows); err != nil {
 			return err
@@ -127,6 +138,6 @@ func (e *Environment) PutObject(segment *pb.Segment, object []byte, rows, lostRo
 	}
 	return e.uploadIfRetained(segment.GetNumber(), func() error {
 		e.RecordDigest(HashObject(segment, object))
-		return putReadable(e.Bucket, e.FormatOwnKey(segment), object)
+		return putReadable(e.Bucket, e.FormatOwnKey(segment), object, readBackOffset)
 	})
 }

@@ -53,6 +53,8 @@ type Fetcher struct {
 	// liarSearch is nil, or the fetch whose search continues after its timeout, until liarSearchDeadline.
 	liarSearch         *Fetch
 	liarSearchDeadline time.Duration
+	// OnDamage receives the validators whose objects of a segment a fetch has found wrong, or all if it has failed.
+	OnDamage func(segmentNumber uint64, holders validatorset.Set)
 }
 
 // readServer answers a read of this validator's own object.
@@ -62,7 +64,7 @@ type readServer interface {
 
 func NewFetcher(env *environment.Environment, ownServer readServer) *Fetcher {
 	return &Fetcher{
-		env: env, ownServer: ownServer, PeerCount: len(env.Log.ListPeers()),
+		env: env, ownServer: ownServer, PeerCount: len(env.Log.ListPeers()), OnDamage: func(uint64, validatorset.Set) {},
 		active: hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler), Queries: hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler),
 	}
 }
@@ -246,6 +248,9 @@ func (f *Fetcher) startDecoding(current *Fetch) {
 		current.isDecoding, f.suspects = false, f.suspects.Union(wrongPeers)
 		current.rows = slices.DeleteFunc(current.rows, func(row ReceivedRow) bool { return wrongPeers.Contains(row.Peer) })
 		current.decodedRowCount -= wrongPeers.Count()
+		if !wrongPeers.IsEmpty() {
+			f.OnDamage(current.Segment.GetNumber(), wrongPeers)
+		}
 		if decoded == nil {
 			if f.active.AskAllSources(current.Request.GetRequestId()) {
 				f.continueDecoding(current)
@@ -384,6 +389,7 @@ func (f *Fetcher) finishFetch(finished *Fetch) {
 		f.continueFailedFetch(finished, func(decoded *format.DecodedRun) {
 			var err error
 			if decoded == nil {
+				f.OnDamage(finished.Segment.GetNumber(), validatorset.NewRange(f.PeerCount))
 				err = fmt.Errorf("%w: fewer than %d validators returned correct shards of segment %d with distinct indexes",
 					ErrUnavailable, finished.Layout.GetDataShardCount(), finished.Segment.GetNumber())
 			}

@@ -24,6 +24,8 @@ const (
 type shardAvailability struct {
 	env     *environment.Environment
 	reports []report
+	// storeIDs is parallel to reports.
+	storeIDs genesis.ObjectStoreIDs
 	// startedAt is the time of the first call of PublishReport, and reportAt that of the next report. Both are 0 before.
 	startedAt, reportAt time.Duration
 }
@@ -35,14 +37,25 @@ type report struct {
 	firstUnstored                   uint64
 }
 
-func (a *shardAvailability) PublishReport(damaged format.NumberSet, unstored format.NumberRange, missingEntries *pb.IndexRange) {
+func newShardAvailability(env *environment.Environment) *shardAvailability {
+	size := env.Log.Committee.GetSize()
+	return &shardAvailability{env: env, reports: make([]report, size), storeIDs: make(genesis.ObjectStoreIDs, size)}
+}
+
+func (a *shardAvailability) publishReport(
+	storeID string, damaged format.NumberSet, unstored format.NumberRange, missingEntries *pb.IndexRange,
+) {
 	now := a.env.Scheduler.GetElapsed()
 	if a.reportAt == 0 {
 		a.startedAt, a.reportAt = now, now+ReportInterval*time.Duration(a.env.Self+1)/time.Duration(len(a.reports))
 	}
+	if previousID := a.storeIDs[a.env.Self]; previousID != "" && previousID != storeID {
+		a.reportAt = now // The peers may count one store as two.
+	}
 	own := &pb.Holdings{
 		MissingSegments: append(damaged.LimitRanges(maxReportedRanges-1).EncodeRanges(), unstored.Encode()),
 		MissingEntries:  missingEntries,
+		ObjectStoreId:   storeID,
 	}
 	a.AddReport(a.env.Self, own)
 	if now >= a.reportAt {
@@ -53,11 +66,12 @@ func (a *shardAvailability) PublishReport(damaged format.NumberSet, unstored for
 }
 
 func (a *shardAvailability) AddReport(validator int, message *pb.Holdings) {
-	ranges := message.GetMissingSegments()
-	if len(ranges) == 0 || len(ranges) > maxReportedRanges {
+	ranges, storeID := message.GetMissingSegments(), message.GetObjectStoreId()
+	if len(ranges) == 0 || len(ranges) > maxReportedRanges || len(storeID) > storeIDLength {
 		a.DiscardReport(validator)
 		return
 	}
+	a.storeIDs[validator] = storeID
 	a.reports[validator] = report{
 		expiresAt: a.env.Scheduler.GetElapsed() + reportLifetime, missingSegments: format.DecodeSet(ranges), firstUnstored: ranges[len(ranges)-1].GetFirst(),
 		missingEntries: format.NumberSet{}.AddRanges(format.DecodeRange(message.GetMissingEntries())),
@@ -75,17 +89,17 @@ func (a *shardAvailability) getLeastRedundancy() *int32 {
 	catalog := a.env.GetCatalog()
 	redundancy := a.getSegmentRedundancy(format.AllNumbers, func(r report, _ genesis.ShardLayout) format.NumberSet { return r.missingSegments })
 	for _, shards := range a.listLayouts(catalog.GetLast().GetEpoch(), a.env.Log.GetEpoch()) {
-		redundancy = min(redundancy, a.countTolerableLosses(shards, format.AllNumbers, func(r report) format.NumberSet { return r.missingEntries }))
+		redundancy = min(redundancy, a.countDiskLosses(shards, func(r report) format.NumberSet { return r.missingEntries }))
 	}
 	return new(int32(redundancy))
 }
 
-// AreReadable reports whether enough validators hold each of the segments for a read to succeed although f of them lie.
+// AreReadable reports whether each of the segments can be read although f validators lie, or erase their object stores.
 func (a *shardAvailability) AreReadable(segments format.NumberRange) bool {
 	return a.countSpareHolders(segments) >= a.env.Log.ByzantineCount
 }
 
-// ToleratesLosses reports whether each of the segments survives the loss of any t of its holders.
+// ToleratesLosses reports whether each of the segments survives the loss of any t object stores.
 func (a *shardAvailability) ToleratesLosses(segments format.NumberRange) bool {
 	return a.countSpareHolders(segments) >= a.env.Log.Committee.GetFaultTolerance()
 }
@@ -110,13 +124,14 @@ func (a *shardAvailability) countSpareHolders(segments format.NumberRange) int {
 	})
 }
 
-// getSegmentRedundancy returns how many holders any of the segments can lose, and at most what a new one could.
+// getSegmentRedundancy returns how many object stores any of the segments can lose, and at most what a new one could.
 func (a *shardAvailability) getSegmentRedundancy(segments format.NumberRange, listMissing func(report, genesis.ShardLayout) format.NumberSet) int {
 	current := genesis.NewShardLayout(len(a.reports))
-	redundancy := a.countTolerableLosses(current, format.AllNumbers, func(report) format.NumberSet { return nil })
+	redundancy := a.countDiskLosses(current, func(report) format.NumberSet { return nil })
 	for shards, numbers := range a.groupByLayout() {
 		if numbers = numbers.Intersect(segments); !numbers.IsEmpty() {
-			redundancy = min(redundancy, a.countTolerableLosses(shards, numbers, func(r report) format.NumberSet { return listMissing(r, shards) }))
+			listMissingOf := func(r report) format.NumberSet { return listMissing(r, shards) }
+			redundancy = min(redundancy, a.countTolerableLosses(a.storeIDs, shards, numbers, listMissingOf))
 		}
 	}
 	return redundancy
@@ -149,8 +164,16 @@ func (a *shardAvailability) listLayouts(firstEpoch, lastEpoch uint64) (layouts [
 	return layouts
 }
 
+// countDiskLosses is countTolerableLosses for the data directories, which no validators share.
+func (a *shardAvailability) countDiskLosses(shards genesis.ShardLayout, listMissing func(report) format.NumberSet) int {
+	return a.countTolerableLosses(make(genesis.ObjectStoreIDs, len(a.reports)), shards, format.AllNumbers, listMissing)
+}
+
 // countTolerableLosses returns the minimum over numbers, which are segments or entries with the code shards.
-func (a *shardAvailability) countTolerableLosses(shards genesis.ShardLayout, numbers format.NumberRange, listMissing func(report) format.NumberSet) int {
+func (a *shardAvailability) countTolerableLosses(
+	stores genesis.ObjectStoreIDs, shards genesis.ShardLayout, numbers format.NumberRange,
+	listMissing func(report) format.NumberSet,
+) int {
 	// The set of holders shrinks only where a missing range starts.
 	candidates, missingSets := []uint64{numbers.First}, make([]format.NumberSet, len(a.reports))
 	for validator, current := range a.reports {
@@ -170,7 +193,7 @@ func (a *shardAvailability) countTolerableLosses(shards genesis.ShardLayout, num
 				holders = append(holders, validator)
 			}
 		}
-		lossCount = min(lossCount, shards.CountTolerableLosses(holders), len(holders)-shards.DataCount)
+		lossCount = min(lossCount, stores.CountTolerableLosses(shards, holders))
 	}
 	return lossCount
 }

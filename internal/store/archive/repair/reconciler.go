@@ -29,7 +29,7 @@ const (
 //	damaged     is absent, or failed a read  missing      read it, and else rebuild it     unverified or held
 //	unchecked   may be absent                missing      read its trailer, or list it     any other
 //	unverified  is inherited or unrecorded   unverified   prove it, and else rebuild it    held or damaged
-//	held        is intact as far as known    redundancy   probe and scrub                  damaged or unchecked
+//	held        is intact as far as known    redundancy   probe, scrub and suspects        damaged or unchecked
 //
 // A failed operation leaves the state as it is, and the next pass repeats it.
 //
@@ -59,6 +59,8 @@ type reconciler struct {
 	rebuild, verification *task
 	Probe                 probe
 	Scrub                 scrub
+	suspects              suspectQueue
+	matches               digestMatches
 	firstUnprunedNumber   uint64
 	refillBackoff         time.Duration
 }
@@ -70,6 +72,8 @@ func newReconciler(restorer *restorer, verifier *verifier, progress *pb.ArchiveP
 		BucketLosses: loadDurableCounter(env, lossCountKey, progress.GetBucketLossCount()), getBuiltCount: getBuiltCount,
 		damaged:    format.DecodeSet(progress.GetDamagedSegments()).AddNumbers(progress.GetCorruptSegments()...),
 		unverified: format.DecodeSet(progress.GetAdoptedSegments()), firstUnprunedNumber: built.First,
+		suspects: suspectQueue{byReporter: make([]format.NumberSet, len(env.Log.ListPeers()))},
+		matches:  digestMatches{expiresAt: map[uint64]time.Duration{}},
 	}
 	r.AddSkipped(format.DecodeSet(progress.GetUnverifiedSegments())...)
 	// Release 0.3 counted the objects of a predecessor or an earlier key without a proof.
@@ -89,6 +93,7 @@ func newReconciler(restorer *restorer, verifier *verifier, progress *pb.ArchiveP
 		r.verification,
 		r.newSweep(1, func() format.NumberSet { return restorer.losses.zeroFilledSegments.Subtract(r.GetMissing()) }, r.refillSegment),
 		&r.Scrub.task,
+		{startOperation: r.checkNextSuspect, slotCount: 1},
 	}
 	return r
 }
@@ -193,6 +198,7 @@ func (r *reconciler) reportLoss(number uint64, cause error) {
 // invalidateChecks also voids the proofs of inherited objects, because a rollback can restore what a predecessor wrote.
 func (r *reconciler) invalidateChecks() {
 	r.AddSkipped(r.getStoredSegments())
+	clear(r.matches.expiresAt)
 	r.BucketLosses.raiseCount(r.BucketLosses.Count + 1)
 }
 
@@ -268,8 +274,14 @@ func (r *reconciler) rebuildSegment(number uint64, done func(time.Duration)) {
 			finish(err == nil, err)
 			return
 		}
-		// After ErrUnreadable the object is replaced, and another rebuild would not help.
-		r.restoreObject(segment, func(err error) { finish(err == nil || errors.Is(err, objectstore.ErrUnreadable), err) })
+		r.restoreObject(segment, func(err error) {
+			// If the store only refuses the read, the object is replaced, and another rebuild would not help.
+			isUnread := errors.Is(err, objectstore.ErrUnreadable) && !errors.Is(err, objectstore.ErrCorruptObject)
+			if isUnread {
+				r.suspects.addSegment(r.env.Self, number)
+			}
+			finish(err == nil || isUnread, err)
+		})
 	})
 }
 

@@ -22,12 +22,14 @@ type Repairer struct {
 	Reconciler   *reconciler
 	Eviction     *evictionCheck
 	watchdog     bucketWatchdog
+	identity     storeIdentity
+	suspects     suspectReporter
 }
 
 // NewRepairer resumes from progress. getBuiltCount returns the number of segments that the sealer has finished or skipped.
 func NewRepairer(readers *read.Factory, objects *read.Fetcher, writer *environment.BucketWriter, progress *pb.ArchiveProgress, getBuiltCount func() uint64) *Repairer {
 	env := readers.Env
-	r := &Repairer{env: env, watchdog: bucketWatchdog{env: env}, Availability: &shardAvailability{env: env, reports: make([]report, env.Log.Committee.GetSize())}}
+	r := &Repairer{env: env, watchdog: bucketWatchdog{env: env}, Availability: newShardAvailability(env)}
 	r.Losses = &LossDetector{
 		env: env, fetcher: objects, lostEntries: format.DecodeSet(progress.GetLostEvidence()),
 		zeroFilledSegments: format.NumberSet{}.AddNumbers(progress.GetZeroFilledSegments()...), lostBundles: map[string]bool{},
@@ -45,8 +47,11 @@ func NewRepairer(readers *read.Factory, objects *read.Fetcher, writer *environme
 		throttle: newThrottle(env),
 	}
 	r.Reconciler = newReconciler(restorer, newVerifier(&inspector{env: env, readers: r.Readers}, objects, r.Availability), progress, getBuiltCount)
+	r.identity, r.suspects = storeIdentity{env: env}, suspectReporter{env: env, queue: &r.Reconciler.suspects}
+	objects.OnDamage = r.suspects.reportSuspects
 	r.Eviction = &evictionCheck{
-		env: env, repairer: r, fetcher: objects, own: segmentCheck{slotCount: maxActiveOwnChecks}, peers: segmentCheck{slotCount: maxActivePeerChecks},
+		env: env, repairer: r, fetcher: objects, ownConfirmer: newConfirmer(r), peerConfirmer: newConfirmer(r),
+		own: segmentCheck{slotCount: maxActiveOwnChecks}, peers: segmentCheck{slotCount: MaxActivePeerChecks},
 	}
 	return r
 }
@@ -69,8 +74,19 @@ func (r *Repairer) HasLostRows(number uint64) bool {
 	return r.Losses.zeroFilledSegments.Contains(number) && r.Reconciler.getHeld().Contains(number)
 }
 
+// AddSuspect takes a segment of which a read by peer has failed.
+func (r *Repairer) AddSuspect(peer int, number uint64) {
+	r.Reconciler.suspects.addSegment(peer, number)
+}
+
+// PublishReport takes the sealed segments that the sealer has yet to upload, and the unsealed entries without a shard.
+func (r *Repairer) PublishReport(unstored format.NumberRange, missingEntries *pb.IndexRange) {
+	r.Availability.publishReport(r.identity.id, r.GetUncountedSegments(), unstored, missingEntries)
+}
+
 // StartRepairs starts the background work that is due.
 func (r *Repairer) StartRepairs() {
+	r.identity.refreshID()
 	r.Losses.loadMarkers()
 	r.watchdog.checkAnswers(r.Reconciler.inspector.getReadDuration())
 	r.Reconciler.ReconcileObjects()
@@ -91,6 +107,7 @@ func (r *Repairer) FillProgress(progress *pb.ArchiveProgress) {
 
 func (r *Repairer) FillStatus(status *pb.ArchiveStatus) {
 	status.LeastRedundancy, status.UnverifiedSegments = r.Availability.getLeastRedundancy(), r.Reconciler.getUnverified().CountNumbers()
+	status.ObjectStoreId = r.identity.id
 	if lost := r.Losses.listLostEntries(); !lost.IsEmpty() {
 		status.LostEvidence, status.LostEntries = lost.GetBounds().Encode(), lost.LimitRanges(maxSetRanges).EncodeRanges()
 	}
@@ -98,7 +115,7 @@ func (r *Repairer) FillStatus(status *pb.ArchiveStatus) {
 
 // GetBucketError has a writer for each kind of write, because a store may refuse only large objects, or only deletions.
 func (r *Repairer) GetBucketError() error {
-	return cmp.Or(r.Reconciler.writer.LastError, r.getReadError(), r.watchdog.err)
+	return cmp.Or(r.Reconciler.writer.LastError, r.getReadError(), r.watchdog.err, r.identity.err)
 }
 
 // getReadError returns nil once every object that a read failed on has been read.
@@ -132,8 +149,9 @@ func (r *Repairer) listReadableSegments() format.NumberSet {
 	return r.Reconciler.getHeld().RemoveRange(r.GetUnreadableSegments())
 }
 
+// GetUnreadableSegments includes all stored segments while the store's ID is unknown, because it may be a peer's store.
 func (r *Repairer) GetUnreadableSegments() format.NumberRange {
-	if r.watchdog.err == nil {
+	if r.watchdog.err == nil && r.identity.id != "" {
 		return r.Reconciler.Probe.unreadable
 	}
 	return r.Reconciler.Probe.unreadable.Join(r.Reconciler.getStoredSegments())

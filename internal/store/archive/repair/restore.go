@@ -248,7 +248,8 @@ func (r *restoration) runBatches(steps []restoreStep, batchSize int, done func(e
 func (r *restoration) uploadObject() {
 	lostRows := r.losses.SelectLostRows(r.evidenceRows)
 	r.writer.RunWrite(func() error {
-		return r.env.PutObject(r.segment, r.layout.FinishObject([][]byte{r.rows}, r.env.Log.ID, r.segment), r.evidenceRows, lostRows)
+		object := r.layout.FinishObject([][]byte{r.rows}, r.env.Log.ID, r.segment)
+		return r.env.PutRebuiltObject(r.segment, object, r.evidenceRows, lostRows)
 	}, func(err error) {
 		r.uploadError, r.uploadedNumber = err, r.segment.GetNumber()
 		if now := r.env.Scheduler.GetElapsed(); err == nil {

@@ -43,11 +43,26 @@ func (r *reconciler) scrubNextSegment(done func(time.Duration)) bool {
 
 func (r *reconciler) scrubSegment(number uint64, done func(time.Duration)) {
 	s, proofCount := &r.Scrub, r.verifier.ownProofCount
-	r.verifier.proveObject(number, func(segment *pb.Segment, err error) {
+	r.checkDigest(number, func(segment *pb.Segment, err error) {
 		if s.attemptCount++; segment != nil || s.attemptCount >= maxScrubAttempts {
 			s.nextNumber, s.attemptCount = number+1, 0
 		}
-		if segment != nil {
+		readCount := 1
+		if r.verifier.ownProofCount > proofCount { // After an upgrade, all validators need proofs at once.
+			readCount += r.env.Log.Committee.GetFaultTolerance() + 1 + r.env.Log.ByzantineCount
+		}
+		r.paceTask(&s.task, segment, readCount)
+		done(getRetryPause(err))
+	})
+}
+
+// checkDigest reads the whole object of a segment that counts as held, and ends that state unless it matches its digest.
+func (r *reconciler) checkDigest(number uint64, done func(*pb.Segment, error)) {
+	r.verifier.proveObject(number, func(segment *pb.Segment, err error) {
+		if err != nil {
+			delete(r.matches.expiresAt, number)
+		}
+		if segment != nil && r.env.IsRetained(number) {
 			r.reportReadFailure(number, err)
 		}
 		if errors.Is(err, errUnprovable) || errors.Is(err, errProofDelayed) {
@@ -56,12 +71,7 @@ func (r *reconciler) scrubSegment(number uint64, done func(time.Duration)) {
 			r.env.Logger.Error("another writer has replaced an object; verifying all adopted objects again", "segment", number)
 			r.invalidateChecks()
 		}
-		readCount := 1
-		if r.verifier.ownProofCount > proofCount { // After an upgrade, all validators need proofs at once.
-			readCount += r.env.Log.Committee.GetFaultTolerance() + 1 + r.env.Log.ByzantineCount
-		}
-		r.paceTask(&s.task, segment, readCount)
-		done(getRetryPause(err))
+		done(segment, err)
 	})
 }
 

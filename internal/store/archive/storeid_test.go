@@ -1,0 +1,94 @@
+package archive
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+)
+
+func (c *cluster) formatStoreIDKey() string { return format.FormatLogKey(c.fixture.Log.ID) + "/store-id" }
+
+// shareFirstBucket moves the objects of the first validatorCount validators into the bucket of validator 0.
+func (v *virtualCluster) shareFirstBucket(validatorCount int) {
+	shared := v.cluster.nodes[0].bucket
+	for index, n := range v.cluster.nodes[:validatorCount] {
+		for key, object := range n.readBucket("-shard-") {
+			require.NoError(n.t, shared.Put(key, []byte(object)))
+		}
+		v.services[index].env.Bucket = shared
+	}
+}
+
+// V6-2.
+func TestValidatorsThatShareAnObjectStoreCountOnce(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 7)
+	v.checkRedundancy("with separate stores", 4)
+	for _, step := range []struct{ sharingCount, expected int32 }{{2, 3}, {4, 1}, {7, 0}} {
+		v.shareFirstBucket(int(step.sharingCount))
+		v.advanceFor(6 * time.Second)
+		v.checkRedundancy("with a shared store", step.expected)
+	}
+}
+
+// V6-2: the validators create the ID concurrently, as after an upgrade.
+func TestSharedObjectStorePreventsEvictionUntilEachValidatorHasItsOwn(t *testing.T) {
+	t.Parallel()
+	c := newSmallWindowCluster(t)
+	c.appendBlocks(60, 10)
+	v := newVirtualCluster(c)
+	c.fixture.Log.ByzantineCount = 1
+	v.shareFirstBucket(4)
+	require.NoError(t, c.nodes[0].bucket.Delete(c.formatStoreIDKey()))
+	for _, n := range c.nodes {
+		n.overflowWindow()
+	}
+	if evictedCount := v.runWithSnapshots(30*time.Second, c.nodes); evictedCount != 0 {
+		t.Fatalf("%d validators have evicted into one shared store with f = 1, expected 0", evictedCount)
+	}
+	v.checkRedundancy("with one store", 0)
+	for index, n := range c.nodes {
+		v.services[index].env.Bucket = n.bucket
+	}
+	if evictedCount := v.runWithSnapshots(30*time.Second, c.nodes); evictedCount != 4 {
+		t.Errorf("%d validators have evicted with separate stores, expected 4", evictedCount)
+	}
+	v.checkRedundancy("with separate stores", 2)
+}
+
+func TestCopyOfAnObjectStoreCountsOnceItsIDIsRemoved(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	nodes, key := v.cluster.nodes, v.cluster.formatStoreIDKey()
+	id := require.Value(nodes[0].bucket.Get(key))
+	for _, replacement := range [][]byte{nil, []byte("not an ID")} {
+		require.NoError(t, nodes[1].bucket.Put(key, append(id, "\r\n"...)))
+		v.advanceFor(6 * time.Second)
+		v.checkRedundancy("with a copied ID", 1)
+		if replacement == nil {
+			require.NoError(t, nodes[1].bucket.Delete(key))
+		} else {
+			require.NoError(t, nodes[1].bucket.Put(key, replacement))
+		}
+		v.advanceFor(6 * time.Second)
+		v.checkRedundancy("with a new ID", 2)
+	}
+}
+
+func TestObjectStoreWithoutAnIDAddsNoRedundancy(t *testing.T) {
+	t.Parallel()
+	v, refusesWrites := newVirtualCluster(newSealedCluster(t, 4, 40)), true
+	service := v.services[0]
+	require.NoError(t, service.env.Bucket.Delete(v.cluster.formatStoreIDKey()))
+	service.env.Bucket = writeRefusingBucket{service.env.Bucket, &refusesWrites}
+	v.advanceFor(15 * time.Second)
+	v.checkRedundancy("without an ID", 1)
+	if status := service.GetStatus(); status.GetObjectStoreError() == "" || service.IsComplete() {
+		t.Errorf("the status is {%v}, expected object_store_error and an incomplete history", status)
+	}
+	refusesWrites = false
+	v.advanceFor(15 * time.Second)
+	v.checkRedundancy("with an ID", 2)
+}
