@@ -37,6 +37,7 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	}
 	command, err := root.ExecuteContextC(ctx)
 	if err = cmp.Or(err, app.CheckOutput()); err == nil {
+		app.CloseLog()
 		return console.ExitSuccess
 	}
 	if exitCode == console.ExitUsage {
@@ -48,7 +49,7 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	if err != nil {
 		app.PrintError(err, exitCode)
 	}
-	if exitCode == console.ExitUsage && !app.JSONOutput {
+	if app.CloseLog(); exitCode == console.ExitUsage && !app.JSONOutput {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 	}
 	return exitCode

@@ -49,7 +49,7 @@ func (a *attestorCommand) run(ctx context.Context, app *console.Application, pat
 	defer cluster.Close()
 	startContext, cancel := context.WithTimeout(ctx, a.cluster.Timeout)
 	defer cancel()
-	attestors, err := server.New(startContext, config, cluster, slog.New(slog.NewTextHandler(app.Stderr, nil)))
+	attestors, err := server.New(startContext, config, cluster, app.NewServiceLogger(slog.LevelInfo))
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

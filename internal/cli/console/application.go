@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/internal/logqueue"
 )
 
 // Exit codes. Scripts rely on them.
@@ -52,6 +54,8 @@ type Application struct {
 	Stdout      io.Writer
 	Stderr      io.Writer
 	outputError atomic.Pointer[error]
+	// logQueue is nil before NewServiceLogger.
+	logQueue *logqueue.Writer
 }
 
 // NewParentCommand returns a command for which a missing or unknown subcommand is a usage error.

@@ -18,11 +18,15 @@ func (app *Application) PrintJSON(value any) error { return WriteJSON(app.Stdout
 
 // PrintError writes err to standard error, as one JSON object if --json is set.
 func (app *Application) PrintError(err error, exitCode int) {
+	output := app.Stderr
+	if app.logQueue != nil {
+		output = app.logQueue
+	}
 	if app.JSONOutput {
-		_ = WriteJSON(app.Stderr, map[string]any{"error": err.Error(), "exit_code": exitCode})
+		_ = WriteJSON(output, map[string]any{"error": err.Error(), "exit_code": exitCode})
 		return
 	}
-	fmt.Fprint(app.Stderr, "declog: ", strings.TrimPrefix(EscapeLines(err.Error(), "  "), "  "))
+	fmt.Fprint(output, "declog: ", strings.TrimPrefix(EscapeLines(err.Error(), "  "), "  "))
 }
 
 func WriteJSON(writer io.Writer, value any) error {
@@ -75,11 +79,15 @@ func WriteIndented(output io.Writer, lines []string) {
 
 // NewLogger returns a logger that writes to standard error, in JSON if --json is set.
 func (app *Application) NewLogger(level slog.Level) *slog.Logger {
+	return app.newLogger(app.Stderr, level)
+}
+
+func (app *Application) newLogger(output io.Writer, level slog.Level) *slog.Logger {
 	options := &slog.HandlerOptions{Level: level}
 	if app.JSONOutput {
-		return slog.New(slog.NewJSONHandler(app.Stderr, options))
+		return slog.New(slog.NewJSONHandler(output, options))
 	}
-	return slog.New(slog.NewTextHandler(app.Stderr, options))
+	return slog.New(slog.NewTextHandler(output, options))
 }
 
 // PrintNote writes to standard error, as one JSON object if --json is set.

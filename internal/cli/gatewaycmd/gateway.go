@@ -63,7 +63,7 @@ func runGateway(ctx context.Context, app *console.Application, path, listen, dev
 	} else if file.Dev != nil {
 		return fmt.Errorf("%s: [dev] applies only with --dev; remove it, and give the approvals to the attestor", path)
 	}
-	instance, err := gateway.New(file.Config, app.NewLogger(slog.LevelInfo))
+	instance, err := gateway.New(file.Config, app.NewServiceLogger(slog.LevelInfo))
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

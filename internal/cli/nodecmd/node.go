@@ -32,8 +32,8 @@ func NewNodeCommand(app *console.Application) *cobra.Command {
 			}
 			config.IsReadOnly = isReadOnly
 			runtime.GOMAXPROCS(coreCount)
-			config.OwnsProcess = true
-			return simnode.Run(command.Context(), config, vfs.Default, app.NewLogger(logLevel))
+			config.OwnsProcess, config.CountDroppedLogRecords = true, app.CountDroppedLogRecords
+			return simnode.Run(command.Context(), config, vfs.Default, app.NewServiceLogger(logLevel))
 		},
 	}
 	addNodeConfigFlags(command, &configPath, &dataDirectory)

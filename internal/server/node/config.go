@@ -36,6 +36,8 @@ type Config struct {
 	EntryLeaseSeconds int64 `toml:"entry_lease_seconds,omitempty"`
 	// OwnsProcess means that the heap is this validator's alone. Only then does the memory budget apply.
 	OwnsProcess bool `toml:"-"`
+	// CountDroppedLogRecords, which may be nil, is the source of a metric.
+	CountDroppedLogRecords func() uint64 `toml:"-"`
 	// NewSimulation is used only with a genesis that has simulation set.
 	NewSimulation SimulationFactory `toml:"-"`
 	// PeerListen and APIListen are the host:port addresses for validators and for clients.

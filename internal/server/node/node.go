@@ -104,6 +104,9 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 		return err
 	}
 	defer stopMonitor()
+	if monitor != nil && config.CountDroppedLogRecords != nil {
+		monitor.RegisterDroppedLogRecords(config.CountDroppedLogRecords)
+	}
 	watermarkMemory, watermarkQueue, abandonedArchiveWrites := &replica.WatermarkMemory{}, &diskQueue{}, &abandonedWrites{}
 	probeBaseline, waitForBaselineWrites := loadProbeBaseline(config, fileSystem, logger)
 	defer waitForBaselineWrites()
