@@ -9,7 +9,6 @@ package api
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -70,6 +69,8 @@ type Config struct {
 	Key  signing.PrivateKey
 	// MemoryBytes is the memory budget, or 0 if the validator shares its process.
 	MemoryBytes int64
+	// MaxConnections bounds the clients' connections. 0 selects defaultMaxConnections.
+	MaxConnections int
 	// EntryLease is at most governance.MaxEntryLease, which 0 selects.
 	EntryLease time.Duration
 	// GetBackend returns nil while storage is down, and outside the committee.
@@ -130,7 +131,7 @@ func NewServer(config Config) *Server {
 		Handler:           newAdmission(config, barrier, handler, connect.NewErrorWriter(options)),
 		HTTP2:             http2Config,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnState:         coalesceHTTP2Writes,
+		ConnState:         handleConnectionState,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       transferTimeout,
 		WriteTimeout:      maxRequestTime + transferTimeout,
@@ -154,7 +155,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		return err
 	}
 	s.httpServer.TLSConfig = tlsConfig
-	err = s.httpServer.ServeTLS(countingListener{Listener: listener, sentBytes: &s.sentBytes}, "", "")
+	err = s.httpServer.ServeTLS(s.wrapListener(listener), "", "")
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}
@@ -172,33 +173,3 @@ func (s *Server) Shutdown(ctx context.Context) error {
 
 // GetSentBytes returns the bytes written to clients, including TLS framing.
 func (s *Server) GetSentBytes() uint64 { return s.sentBytes.Load() }
-
-type countingListener struct {
-	net.Listener
-	sentBytes *atomic.Uint64
-}
-
-func (l countingListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return rpc.NewCoalescingConnection(countingConnection{Conn: connection, sentBytes: l.sentBytes}), nil
-}
-
-func coalesceHTTP2Writes(connection net.Conn, state http.ConnState) {
-	if secured := connection.(*tls.Conn); state == http.StateActive && secured.ConnectionState().NegotiatedProtocol == "h2" {
-		secured.NetConn().(*rpc.CoalescingConnection).EnableCoalescing()
-	}
-}
-
-type countingConnection struct {
-	net.Conn
-	sentBytes *atomic.Uint64
-}
-
-func (c countingConnection) Write(data []byte) (int, error) {
-	byteCount, err := c.Conn.Write(data)
-	c.sentBytes.Add(uint64(byteCount))
-	return byteCount, err
-}

@@ -30,7 +30,8 @@ func startMonitor(address string, logger *slog.Logger) (monitor *monitoring.Moni
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		if err := serveHTTP(ctx, monitor.NewServer(), listener); err != nil {
+		server := monitor.NewServer()
+		if err := serveHTTP(ctx, server, limitAuxiliaryServer(server, listener)); err != nil {
 			logger.Error("the monitoring server stopped", "error", err)
 		}
 	})

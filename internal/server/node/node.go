@@ -245,9 +245,14 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 	n.escalations = escalations.Open(escalations.Config{
 		LogID: log.ID, Directory: storage.NewObjectDirectory(fileSystem, config.DataDirectory), IsReadOnly: config.IsReadOnly, Logger: n.logger,
 	})
+	descriptorLimit, err := getDescriptorLimit()
+	if err != nil {
+		return nil, err
+	}
 	server := api.Config{
-		EntryLease: time.Duration(config.EntryLeaseSeconds) * time.Second,
-		Log:        log, LatestLog: latestLog, Name: record.GetName(), Key: n.key, Logger: n.logger, MemoryBytes: n.memoryBudgetBytes,
+		MaxConnections: getMaxAPIConnections(descriptorLimit, n.memoryBudgetBytes),
+		EntryLease:     time.Duration(config.EntryLeaseSeconds) * time.Second,
+		Log:            log, LatestLog: latestLog, Name: record.GetName(), Key: n.key, Logger: n.logger, MemoryBytes: n.memoryBudgetBytes,
 		GetBackend: n.backend.Load, CheckStorage: n.checkWatermarkDisk, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
 		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, Escalations: n.escalations,
 		JudgeUsage: n.judgeUsage, Shadow: n.shadow, GetSecondHistory: func() string { return n.forks.getDescription() },
@@ -294,5 +299,6 @@ func serveProfiles(ctx context.Context, address string) error {
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	return serveHTTP(ctx, &http.Server{Handler: mux}, listener)
+	server := &http.Server{Handler: mux}
+	return serveHTTP(ctx, server, limitAuxiliaryServer(server, listener))
 }
