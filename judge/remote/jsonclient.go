@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 	"time"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/pilgrim-cloud/declog/internal/net/retryafter"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -119,8 +119,7 @@ func decodeStatus(response *http.Response, body []byte) error {
 	if !isRateLimit && response.StatusCode != http.StatusServiceUnavailable {
 		return err
 	}
-	delaySeconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 31) // A malformed delay counts as none.
-	delay := min(time.Duration(delaySeconds)*time.Second, maxRetryDelay)
+	delay := retryafter.ParseDelay(response.Header, time.Now(), maxRetryDelay)
 	if isRateLimit {
 		delay = max(delay, defaultRateLimitDelay)
 	}

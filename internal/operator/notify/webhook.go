@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/clock"
+	"github.com/pilgrim-cloud/declog/internal/net/retryafter"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
 
@@ -77,7 +78,7 @@ func (w Webhook) deliverMessage(ctx context.Context, messageID string, body []by
 		if attempt >= w.MaxAttempts || ctx.Err() != nil {
 			return fmt.Errorf("%d attempts failed, the last with: %w", attempt, err)
 		}
-		delay := max(backoff, min(requestedDelay, maxRetryDelay))
+		delay := max(backoff, requestedDelay)
 		w.Logger.Warn("delivery failed", "id", messageID, "attempt", attempt, "retry_delay", delay, "error", err)
 		if !clock.Sleep(ctx, delay) {
 			return ctx.Err()
@@ -107,8 +108,8 @@ func (w Webhook) postMessage(ctx context.Context, messageID string, body []byte)
 	if response.StatusCode/100 == 2 {
 		return 0, nil
 	}
-	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16) // An absent header gives 0.
-	return time.Duration(seconds) * time.Second, fmt.Errorf("status is %d, expected 2xx", response.StatusCode)
+	delay := retryafter.ParseDelay(response.Header, time.Now(), maxRetryDelay)
+	return delay, fmt.Errorf("status is %d, expected 2xx", response.StatusCode)
 }
 
 func omitURL(err error) error {

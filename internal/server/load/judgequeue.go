@@ -13,11 +13,8 @@ const (
 	// The queue may hold what the judge completes in half of a call's duration, or in minQueueTime if that is longer.
 	minQueueTime        = 2 * time.Second
 	initialCallDuration = time.Second
-	minConcurrency      = 2
 	// A rate limit pauses the queue. If it lasts longer than maxPause, the calls fail instead, and are repeated after it.
 	minPause, maxPause = 50 * time.Millisecond, time.Second
-	// recoveryFactor restores the concurrency after a rate limit, in each call of Tick.
-	recoveryFactor = 1.15
 )
 
 type callState uint8
@@ -42,10 +39,10 @@ type Call struct {
 	// because its duration can indicate its verdict. It may be set only if CanConcealCall.
 	IsConcealed bool
 
-	state              callState
-	hasFailed          bool
-	round, sequence    uint64
-	startedAt, endedAt time.Duration
+	state                        callState
+	hasFailed                    bool
+	round, sequence, startNumber uint64
+	startedAt, endedAt           time.Duration
 }
 
 // GetStartTime returns the time at which the call last left the queue.
@@ -69,7 +66,7 @@ type JudgeQueue struct {
 	counts [callRateLimited + 1]int
 	// concealedCount is the number of calls with IsConcealed that hold a slot.
 	concealedCount int
-	concurrency    float64
+	concurrency    concurrencyLimit
 	callDuration   time.Duration
 	pausedUntil    time.Duration
 	// saturatedTime is the time from lastStartedAt to the last Tick if all slots were in use then, and otherwise 0.
@@ -78,11 +75,11 @@ type JudgeQueue struct {
 
 // NewJudgeQueue returns an empty queue. getMaxConcurrency returns 0 if the judge has no known limit.
 func NewJudgeQueue(getMaxConcurrency func() int) *JudgeQueue {
-	return &JudgeQueue{getMaxConcurrency: getMaxConcurrency, lastRounds: map[string]uint64{}, concurrency: math.MaxInt32}
+	return &JudgeQueue{getMaxConcurrency: getMaxConcurrency, lastRounds: map[string]uint64{}, concurrency: newConcurrencyLimit()}
 }
 
 func (q *JudgeQueue) getConcurrency() int {
-	return min(int(q.concurrency), cmp.Or(q.getMaxConcurrency(), math.MaxInt32))
+	return min(int(q.concurrency.value), cmp.Or(q.getMaxConcurrency(), math.MaxInt32))
 }
 
 func (q *JudgeQueue) setState(call *Call, state callState) {
@@ -115,6 +112,7 @@ func (q *JudgeQueue) canStartCall(now time.Duration) bool {
 
 func (q *JudgeQueue) startCall(call *Call, now time.Duration) {
 	q.setState(call, callRunning)
+	q.concurrency.recordStart(call)
 	call.startedAt, q.round = now, max(q.round, call.round)
 	q.lastStartedAt, q.saturatedTime = now, 0
 	call.Start()
@@ -163,22 +161,22 @@ func (q *JudgeQueue) FinishCall(call *Call, err error, now time.Duration) {
 	case call.IsConcealed && !judge.IsRateLimit(err):
 		q.setState(call, callConcealed)
 	case err == nil:
-		q.recordSuccess(call)
+		q.recordSuccess(call, now)
 	case judge.IsRateLimit(err):
 		q.setState(call, callRateLimited)
-		q.concurrency = float64(max(q.countUsedSlots(), minConcurrency))
-		if delay := judge.GetRetryDelay(err); delay <= maxPause {
-			q.pausedUntil = max(q.pausedUntil, now+max(delay, minPause))
+		delay := max(judge.GetRetryDelay(err), minPause)
+		if q.concurrency.recordRateLimit(call, now, delay, q.countUsedSlots()); delay <= maxPause {
+			q.pausedUntil = max(q.pausedUntil, now+delay)
 		}
 	}
 	q.startQueued(now)
 }
 
-func (q *JudgeQueue) recordSuccess(call *Call) {
+func (q *JudgeQueue) recordSuccess(call *Call, now time.Duration) {
 	duration := call.endedAt - call.startedAt
 	q.callDuration = cmp.Or(q.callDuration, duration)
 	q.callDuration = max(q.callDuration+(duration-q.callDuration)/16, time.Millisecond)
-	q.concurrency++
+	q.concurrency.raiseValue(now, 1)
 }
 
 // RevealCall clears IsConcealed, and records the end of the call if that has passed.
@@ -189,7 +187,7 @@ func (q *JudgeQueue) RevealCall(call *Call, now time.Duration) {
 	q.concealedCount -= countSlots(call.state)
 	if call.IsConcealed = false; call.state == callConcealed {
 		if q.setState(call, callIdle); !call.hasFailed {
-			q.recordSuccess(call)
+			q.recordSuccess(call, now)
 		}
 		q.startQueued(now)
 	}
@@ -197,7 +195,7 @@ func (q *JudgeQueue) RevealCall(call *Call, now time.Duration) {
 
 // Tick must be called a few times per second.
 func (q *JudgeQueue) Tick(now time.Duration) {
-	q.concurrency = min(q.concurrency*recoveryFactor+1, math.MaxInt32)
+	q.concurrency.raiseValue(now, recoveryFactor)
 	q.startQueued(now)
 	if q.saturatedTime = 0; q.countUsedSlots() >= q.getConcurrency() {
 		q.saturatedTime = now - q.lastStartedAt
