@@ -201,8 +201,9 @@ func (c *Candidate) selectState(verdicts *candidateVerdicts, maxRate float64) (S
 }
 
 // summarizeUsage returns one statement for each reporting validator.
-func (c *candidateVerdicts) summarizeUsage(indexes []uint64) (statements []*pb.JudgeUsage) {
-	for _, results := range c.results {
+func (c *candidateVerdicts) summarizeUsage(indexes []uint64) map[string]*pb.JudgeUsage {
+	statements := map[string]*pb.JudgeUsage{}
+	for validator, results := range c.results {
 		var calls []judgeusage.Calls
 		for _, index := range indexes {
 			if result := results[index]; result != nil {
@@ -212,7 +213,7 @@ func (c *candidateVerdicts) summarizeUsage(indexes []uint64) (statements []*pb.J
 				})
 			}
 		}
-		statements = append(statements, judgeusage.SummarizeCalls(calls))
+		statements[validator] = judgeusage.SummarizeCalls(calls)
 	}
 	return statements
 }

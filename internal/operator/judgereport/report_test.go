@@ -160,6 +160,26 @@ func TestOneLiarDoesNotChangeTheUsage(t *testing.T) {
 	}
 }
 
+// V6-7.
+func TestSlowMinorityDeterminesTheTailOfItsLineage(t *testing.T) {
+	in := buildInputs()
+	for _, validator := range in.log.Validators {
+		usage := &pb.JudgeUsage{DecisionCount: 180, CallCount: 100, AnsweredCount: 100, MedianLatencyUs: 300_000, P99LatencyUs: 409_000}
+		in.statements[validator.GetName()] = &pb.GetJudgeReportResponse{Usage: usage}
+	}
+	in.statements["1"].Usage.P99LatencyUs = 4_000_000
+	// The decisions cancel each call of a judge that is slower still.
+	in.statements["2"].Usage = &pb.JudgeUsage{DecisionCount: 180, CallCount: 100}
+	report := &Report{}
+	report.Unverified.Judges, _ = in.summarizeJudges()
+	rows := report.formatUsage().Rows
+	for index, expected := range []string{"[{300 []} {4000 (1) []} {100% (2) []}]", "[{300 []} {409 (4) []} {0% []}]"} {
+		if actual := fmt.Sprint(rows[index][4:7]); actual != expected {
+			t.Errorf("the p50, p99 and unanswered share of lineage %d are %s, expected %s", index, actual, expected)
+		}
+	}
+}
+
 func TestInvalidPricesAreRefused(t *testing.T) {
 	for _, text := range []string{"", "a", "=1,2", "1,2", "a=1", "a=1,2,3", "a=-1,2", "a=NaN,1", "a=1,Inf", "a=$1,$2"} {
 		if (Prices{}).Set(text) == nil {

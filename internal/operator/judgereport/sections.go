@@ -70,6 +70,13 @@ func formatPercent(share *float64) string {
 	return formatNumber(new(100**share)) + "%"
 }
 
+func appendValidator(figure, validator string) string {
+	if validator == "" {
+		return figure
+	}
+	return fmt.Sprintf("%s (%s)", figure, validator)
+}
+
 // DescribeRange returns the period as a phrase.
 func (p Period) DescribeRange() string {
 	if p.EntryCount == 0 {
@@ -163,7 +170,10 @@ func (r *Report) formatUsage() *Section {
 		if u.InputTokens != nil && u.Cost == nil {
 			unpriced = append(unpriced, name)
 		}
-		section.addRow(name, u.JudgeVersion, reports, u.DecisionCount, u.MedianLatencyMs, u.P99LatencyMs, formatPercent(u.UnansweredShare), u.Calls, u.InputTokens, u.OutputTokens, u.Cost)
+		p99 := appendValidator(formatNumber(u.P99LatencyMs), u.P99Validator)
+		unanswered := appendValidator(formatPercent(u.UnansweredShare), u.UnansweredValidator)
+		section.addRow(name, u.JudgeVersion, reports, u.DecisionCount, u.MedianLatencyMs, p99, unanswered,
+			u.Calls, u.InputTokens, u.OutputTokens, u.Cost)
 	}
 	for _, usage := range stated.Judges {
 		addUsage(usage.Lineage, usage)
@@ -172,7 +182,8 @@ func (r *Report) formatUsage() *Section {
 	for _, candidate := range stated.Candidates {
 		addUsage(candidate.Lineage+" (candidate)", &candidate.LineageUsage)
 	}
-	section.addNote("Each row rests on the medians of a lineage's reports. A report covers the decisions since its validator's start, and only agents' calls on proposals, without probes or calibration cases.")
+	section.addNote("The p99 and the unanswered share are the highest of a lineage's reports, and the other figures rest on their medians.")
+	section.addNote("A report covers the decisions since its validator's start, and only agents' calls on proposals, without probes or calibration cases.")
 	if hasWeakRow {
 		section.addNote("* Too few validators report to outvote those that may lie.")
 	}
