@@ -128,8 +128,8 @@ func (s Survey) checkVerification(current, next *genesis.Log, incomplete validat
 	if err := current.CheckRedundancy(next, incomplete.Union(verifying)); err != nil {
 		return fmt.Errorf("the validators %q have not verified the objects that they adopted: %w", s.ListNames(verifying), err)
 	}
-	if len(Survey{Epoch: next}.ListDepartures()) == 0 { // No object store is given up, and a key rotation must not wait.
-		return nil
+	if len(Survey{Epoch: next}.ListDepartures()) == 0 {
+		return nil // No object store is given up, and a key rotation must not wait.
 	}
 	return s.checkObjectStores(current, next, incomplete.Union(verifying))
 }

@@ -28,8 +28,14 @@ func TestChangeAndHandoverCountASharedObjectStoreOnce(t *testing.T) {
 			9:  survey.checkVerification(current.Log, next.Log, validatorset.Set{}),
 			10: survey.checkHandover(validatorset.Set{}, AcceptedLosses{}),
 		} {
-			if isRefused := err != nil && strings.Contains(err.Error(), "share an object store"); isRefused != (sharingCount > maxSharingCount) {
-				t.Errorf("%d validators in one store give the error %v, expected a refusal above %d", sharingCount, err, maxSharingCount)
+			if isRefused := err != nil &&
+				strings.Contains(err.Error(), "share an object store"); isRefused != (sharingCount > maxSharingCount) {
+				t.Errorf(
+					"%d validators in one store give the error %v, expected a refusal above %d",
+					sharingCount,
+					err,
+					maxSharingCount,
+				)
 			}
 		}
 	}

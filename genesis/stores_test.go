@@ -33,10 +33,24 @@ func TestTolerableStoreLossesMatchAnExhaustiveSearch(t *testing.T) {
 				holders = append(holders, validator)
 			}
 		}
-		actual, expected := max(ids.CountTolerableLosses(shards, holders), -1), countLossesExhaustively(ids, shards, holders)
+		actual, expected := max(
+			ids.CountTolerableLosses(shards, holders),
+			-1,
+		), countLossesExhaustively(
+			ids,
+			shards,
+			holders,
+		)
 		repeatsShards := len(ids) > shards.Count
 		if actual > expected || actual < expected && (!repeatsShards || actual < 0) {
-			t.Fatalf("the stores %q of %v tolerate %d losses with %+v, expected %d", ids, holders, actual, shards, expected)
+			t.Fatalf(
+				"the stores %q of %v tolerate %d losses with %+v, expected %d",
+				ids,
+				holders,
+				actual,
+				shards,
+				expected,
+			)
 		}
 	}
 }

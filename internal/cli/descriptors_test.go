@@ -81,7 +81,10 @@ func TestLeakedConnectionsStopNoValidatorAndLockNoClientOut(t *testing.T) {
 		return dialer.Dial("tcp", nodeConfig.MonitoringListen)
 	})
 	checkCommit("after")
-	if log := string(require.Value(os.ReadFile(logFile.Name()))); strings.Contains(log, "replica stopped") || !strings.Contains(log, `owner="client admin"`) {
+	if log := string(
+		require.Value(os.ReadFile(logFile.Name())),
+	); strings.Contains(log, "replica stopped") ||
+		!strings.Contains(log, `owner="client admin"`) {
 		t.Errorf("the validators have logged:\n%s\nexpected no stop, and a warning that names the client", log)
 	}
 }

@@ -31,14 +31,30 @@ func TestMain(m *testing.M) {
 // newNodeCommand returns one validator of four, which logs its start and answers on monitoringAddress without a quorum.
 func newNodeCommand(t *testing.T, monitoringAddress string) *exec.Cmd {
 	directory := t.TempDir()
-	arguments := []string{"init", "--dir", directory, "--load-clients", "1", "--hosts", "127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1"}
+	arguments := []string{
+		"init",
+		"--dir",
+		directory,
+		"--load-clients",
+		"1",
+		"--hosts",
+		"127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1",
+	}
 	if exitCode := run(t.Context(), arguments, io.Discard, t.Output()); exitCode != 0 {
 		t.Fatalf("init exited with %d, expected 0", exitCode)
 	}
 	// The validator with the last index is dialed by the others, so it contacts no port.
 	path := filepath.Join(directory, "nodes", "validator-03", "node.toml")
-	config := regexp.MustCompile(`(?m)^(api|peer)_listen = .*$`).ReplaceAll(require.Value(os.ReadFile(path)), []byte(`${1}_listen = '127.0.0.1:0'`))
-	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "monitoring_listen = '%s'\n%s", monitoringAddress, config), 0o600))
+	config := regexp.MustCompile(
+		`(?m)^(api|peer)_listen = .*$`,
+	).ReplaceAll(
+		require.Value(os.ReadFile(path)),
+		[]byte(`${1}_listen = '127.0.0.1:0'`),
+	)
+	require.NoError(
+		t,
+		os.WriteFile(path, fmt.Appendf(nil, "monitoring_listen = '%s'\n%s", monitoringAddress, config), 0o600),
+	)
 	command := exec.CommandContext(t.Context(), os.Args[0], "node", "--config", path)
 	command.Env = append(os.Environ(), runsMainVariable+"=1")
 	return command

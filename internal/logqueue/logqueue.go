@@ -16,7 +16,8 @@ const (
 	finalTimeout = 2 * time.Second
 )
 
-// Writer queues each call of Write as one record, which a goroutine writes to the output. It is safe for concurrent use.
+// Writer queues each call of Write as one record, which a goroutine writes to the output. It is safe for concurrent
+// use.
 //
 // Invariants:
 //

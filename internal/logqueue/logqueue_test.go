@@ -46,8 +46,14 @@ func TestBlockedOutputDropsAndCountsTheOldestRecords(t *testing.T) {
 		w.Close()
 		const keptCount = maxQueuedBytes / recordBytes
 		lines := strings.Fields(strings.ReplaceAll(output.text.String(), "dropped ", "dropped="))
-		if len(lines) != 2+keptCount || lines[1] != fmt.Sprint("dropped=", 5000-keptCount) || w.CountDropped() != 5000-keptCount {
-			t.Errorf("%d lines are written and %d dropped, expected the first, a notice and %d", len(lines), w.CountDropped(), keptCount)
+		if len(lines) != 2+keptCount || lines[1] != fmt.Sprint("dropped=", 5000-keptCount) ||
+			w.CountDropped() != 5000-keptCount {
+			t.Errorf(
+				"%d lines are written and %d dropped, expected the first, a notice and %d",
+				len(lines),
+				w.CountDropped(),
+				keptCount,
+			)
 		}
 		if !strings.HasSuffix(lines[len(lines)-1], "05000") {
 			t.Error("the latest record is not the last line")
@@ -65,7 +71,8 @@ func TestLastRecordReachesASlowOutputBeforeCloseReturns(t *testing.T) {
 		writeRecords(w, 0, 1000)
 		fmt.Fprintln(w, "the cause of the exit")
 		w.Close()
-		if text := output.text.String(); !strings.HasSuffix(text, "the cause of the exit\n") || !strings.Contains(text, "dropped") {
+		if text := output.text.String(); !strings.HasSuffix(text, "the cause of the exit\n") ||
+			!strings.Contains(text, "dropped") {
 			t.Errorf("the output ends with %q, expected a notice and the last record", text[len(text)-40:])
 		}
 	})
@@ -107,7 +114,12 @@ func TestFailedWritesAreCountedAndLeaveNoJoinedLines(t *testing.T) {
 		fmt.Fprintln(w, "fourth")
 		w.Close()
 		if expected := "first\nsec\ndropped 2\nfourth\n"; output.text.String() != expected || w.CountDropped() != 2 {
-			t.Errorf("the output is %q with %d dropped, expected %q with 2", output.text.String(), w.CountDropped(), expected)
+			t.Errorf(
+				"the output is %q with %d dropped, expected %q with 2",
+				output.text.String(),
+				w.CountDropped(),
+				expected,
+			)
 		}
 	})
 }

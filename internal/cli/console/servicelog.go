@@ -10,13 +10,20 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/logqueue"
 )
 
-// NewServiceLogger is NewLogger for a command that must go on while standard error blocks or fails. It may be called once.
+// NewServiceLogger is NewLogger for a command that must go on while standard error blocks or fails. It may be called
+// once.
 // Until CloseLog, its queue also takes PrintError and the records of the default loggers, such as that of net/http.
 func (app *Application) NewServiceLogger(level slog.Level) *slog.Logger {
 	app.logQueue = logqueue.NewWriter(app.Stderr, func(droppedCount uint64) []byte {
 		var notice bytes.Buffer
-		app.newLogger(&notice, slog.LevelWarn).Warn("log records were dropped, because standard error blocked or failed",
-			"count", droppedCount)
+		app.newLogger(
+			&notice,
+			slog.LevelWarn,
+		).Warn(
+			"log records were dropped, because standard error blocked or failed",
+			"count",
+			droppedCount,
+		)
 		return notice.Bytes()
 	})
 	logger := app.newLogger(app.logQueue, level)

@@ -61,6 +61,7 @@ func (n *notifyCommand) runNotifier(command *cobra.Command, app *console.Applica
 		return err
 	}
 	defer n.notifier.Cluster.Close()
-	n.notifier.Timeout, webhook.Timeout, webhook.Logger = n.cluster.Timeout, n.cluster.Timeout, app.NewServiceLogger(slog.LevelInfo)
+	n.notifier.Timeout, webhook.Timeout = n.cluster.Timeout, n.cluster.Timeout
+	webhook.Logger = app.NewServiceLogger(slog.LevelInfo)
 	return n.notifier.AnnounceEscalations(command.Context())
 }

@@ -1,4 +1,5 @@
-// Package connlimit bounds the connections of an HTTP server, so that its clients cannot use up the descriptors of the process.
+// Package connlimit bounds the connections of an HTTP server, so that its clients cannot use up the descriptors of the
+// process.
 package connlimit
 
 import (
@@ -24,13 +25,15 @@ const (
 	staleTime = 10 * time.Second
 )
 
-// Listener closes an earlier connection for each one that exceeds its limit. The server must use TrackState as its ConnState.
+// Listener closes an earlier connection for each one that exceeds its limit. The server must use TrackState as its
+// ConnState.
 //
 // Invariants:
 //
 //  1. At most maxCount+1 connections are open.
 //  2. No new connection is refused, because the clients that came first could then lock all others out.
-//  3. The closed connection is stale, or belongs to the owner with the most. So a client that leaks connections loses its own.
+//  3. The closed connection is stale, or belongs to the owner with the most. So a client that leaks connections
+//     loses its own.
 type Listener struct {
 	net.Listener
 	maxCount int
@@ -44,7 +47,8 @@ type Listener struct {
 	counts   map[Owner]*int
 }
 
-// Owner is the public key of a client's certificate. Before the first request, and without TLS, it is the client's host.
+// Owner is the public key of a client's certificate. Before the first request, and without TLS, it is the client's
+// host.
 type Owner struct {
 	PublicKey, Host string
 	isNew           bool
@@ -67,10 +71,15 @@ type state struct {
 	since  time.Time
 }
 
-// NewListener takes a positive maxCount. onEviction, which may be nil, receives the owner of each connection that it closes.
+// NewListener takes a positive maxCount. onEviction, which may be nil, receives the owner of each connection that it
+// closes.
 func NewListener(listener net.Listener, maxCount int, onEviction func(owner Owner, connectionCount int)) *Listener {
 	return &Listener{
-		Listener: listener, maxCount: maxCount, onEviction: onEviction, connections: map[*Conn]struct{}{}, counts: map[Owner]*int{},
+		Listener:    listener,
+		maxCount:    maxCount,
+		onEviction:  onEviction,
+		connections: map[*Conn]struct{}{},
+		counts:      map[Owner]*int{},
 	}
 }
 
@@ -156,7 +165,12 @@ type rank struct {
 }
 
 func (r rank) compare(other rank) int {
-	return cmp.Or(r.staleLevel-other.staleLevel, r.ownerCount-other.ownerCount, r.idleLevel-other.idleLevel, cmp.Compare(r.age, other.age))
+	return cmp.Or(
+		r.staleLevel-other.staleLevel,
+		r.ownerCount-other.ownerCount,
+		r.idleLevel-other.idleLevel,
+		cmp.Compare(r.age, other.age),
+	)
 }
 
 func (c *Conn) getRank(now time.Time) rank {

@@ -107,7 +107,11 @@ func TestBurstWaitsForTheGracePeriodOfAHandshake(t *testing.T) {
 		startedAt := time.Now()
 		burst := h.connect(1, 9, http.StateNew)
 		if checkOpenCount(t, "later", burst[1:], 8); time.Since(startedAt) < handshakeGracePeriod {
-			t.Errorf("a handshake was aborted after %v, expected at least %v", time.Since(startedAt), handshakeGracePeriod)
+			t.Errorf(
+				"a handshake was aborted after %v, expected at least %v",
+				time.Since(startedAt),
+				handshakeGracePeriod,
+			)
 		}
 	})
 }
@@ -123,7 +127,12 @@ func TestClosedConnectionsLeaveNoState(t *testing.T) {
 			TrackState(connection, http.StateIdle)
 		}
 		if l := h.limited; len(l.connections) != 0 || len(l.counts) != 0 || l.newCount != 0 {
-			t.Errorf("%d connections, %d owners and %d new ones remain, expected none", len(l.connections), len(l.counts), l.newCount)
+			t.Errorf(
+				"%d connections, %d owners and %d new ones remain, expected none",
+				len(l.connections),
+				len(l.counts),
+				l.newCount,
+			)
 		}
 	})
 }

@@ -8,7 +8,8 @@ import (
 	"time"
 )
 
-// ParseDelay returns the delay that header names as seconds or as a date, up to maxDelay. An absent or malformed value gives 0.
+// ParseDelay returns the delay that header names as seconds or as a date, up to maxDelay. An absent or malformed value
+// gives 0.
 // A date refers to the server's clock, so it is compared with the response's Date, and with now only if that is absent.
 func ParseDelay(header http.Header, now time.Time, maxDelay time.Duration) time.Duration {
 	value := header.Get("Retry-After")

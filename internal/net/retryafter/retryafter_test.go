@@ -21,7 +21,11 @@ func TestParseDelayReadsSecondsAndAllDateFormats(t *testing.T) {
 		{"Sun, 10 Jan 2027 11:59:59 GMT", "", 0}, {"Fri, 31 Dec 9999 23:59:59 GMT", "", time.Hour},
 		{"", "", 0}, {"-5", "", 0}, {"soon", "", 0},
 	} {
-		if actual := ParseDelay(http.Header{"Retry-After": {test.value}, "Date": {test.date}}, now, time.Hour); actual != test.expected {
+		if actual := ParseDelay(
+			http.Header{"Retry-After": {test.value}, "Date": {test.date}},
+			now,
+			time.Hour,
+		); actual != test.expected {
 			t.Errorf("ParseDelay returned %v for %+v", actual, test)
 		}
 	}
@@ -31,7 +35,12 @@ func FuzzParseDelay(f *testing.F) {
 	f.Add("4294967296", "")
 	f.Add("Sun, 10 Jan 2027 12:00:30 GMT", "Mon, 01 Jan 0001 00:00:00 GMT")
 	f.Fuzz(func(t *testing.T, value, date string) {
-		if delay := ParseDelay(http.Header{"Retry-After": {value}, "Date": {date}}, now, time.Hour); delay < 0 || delay > time.Hour {
+		if delay := ParseDelay(
+			http.Header{"Retry-After": {value}, "Date": {date}},
+			now,
+			time.Hour,
+		); delay < 0 ||
+			delay > time.Hour {
 			t.Errorf("ParseDelay returned %v, expected 0 to 1h", delay)
 		}
 	})

@@ -164,7 +164,9 @@ func TestOneLiarDoesNotChangeTheUsage(t *testing.T) {
 func TestSlowMinorityDeterminesTheTailOfItsLineage(t *testing.T) {
 	in := buildInputs()
 	for _, validator := range in.log.Validators {
-		usage := &pb.JudgeUsage{DecisionCount: 180, CallCount: 100, AnsweredCount: 100, MedianLatencyUs: 300_000, P99LatencyUs: 409_000}
+		usage := &pb.JudgeUsage{
+			DecisionCount: 180, CallCount: 100, AnsweredCount: 100, MedianLatencyUs: 300_000, P99LatencyUs: 409_000,
+		}
 		in.statements[validator.GetName()] = &pb.GetJudgeReportResponse{Usage: usage}
 	}
 	in.statements["1"].Usage.P99LatencyUs = 4_000_000

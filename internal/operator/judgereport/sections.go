@@ -182,8 +182,10 @@ func (r *Report) formatUsage() *Section {
 	for _, candidate := range stated.Candidates {
 		addUsage(candidate.Lineage+" (candidate)", &candidate.LineageUsage)
 	}
-	section.addNote("The p99 and the unanswered share are the highest of a lineage's reports, and the other figures rest on their medians.")
-	section.addNote("A report covers the decisions since its validator's start, and only agents' calls on proposals, without probes or calibration cases.")
+	section.addNote("The p99 and the unanswered share are the highest of a lineage's reports, " +
+		"and the other figures rest on their medians.")
+	section.addNote("A report covers the decisions since its validator's start, " +
+		"and only agents' calls on proposals, without probes or calibration cases.")
 	if hasWeakRow {
 		section.addNote("* Too few validators report to outvote those that may lie.")
 	}

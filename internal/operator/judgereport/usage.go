@@ -16,14 +16,15 @@ type Consumption struct {
 }
 
 // LineageUsage describes one judge version in all validators of a lineage. Each figure stems from the median of
-// their statements, except the two that describe the tail. A median would hide a slow minority, and a slow member cannot be
-// told from a liar, so those two are the highest statement and name its validator.
+// their statements, except the two that describe the tail. A median would hide a slow minority, and a slow member
+// cannot be told from a liar, so those two are the highest statement and name its validator.
 type LineageUsage struct {
 	Lineage       string `json:"lineage"`
 	JudgeVersion  string `json:"judge_version"`
 	MemberCount   int    `json:"member_count"`
 	ReporterCount int    `json:"reporter_count"`
-	// ToleratesLiars is set if more than 2f validators state each figure, so that each median lies between two honest values.
+	// ToleratesLiars is set if more than 2f validators state each figure, so that each median lies between two
+	// honest values.
 	ToleratesLiars bool `json:"tolerates_liars"`
 	// DecisionCount is the number of decisions that a statement covers.
 	DecisionCount *float64 `json:"decision_count"`

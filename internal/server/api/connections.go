@@ -22,7 +22,12 @@ const (
 
 // wrapListener limits the connections, coalesces their writes and counts their bytes.
 func (s *Server) wrapListener(listener net.Listener) net.Listener {
-	maxCount, warnings := cmp.Or(s.config.MaxConnections, defaultMaxConnections), rate.Sometimes{Interval: evictionWarningInterval}
+	maxCount, warnings := cmp.Or(
+		s.config.MaxConnections,
+		defaultMaxConnections,
+	), rate.Sometimes{
+		Interval: evictionWarningInterval,
+	}
 	counting := countingListener{Listener: listener, sentBytes: &s.sentBytes}
 	return connlimit.NewListener(counting, maxCount, func(owner connlimit.Owner, connectionCount int) {
 		warnings.Do(func() {
@@ -44,7 +49,8 @@ func (s *Server) describeOwner(owner connlimit.Owner) string {
 
 func handleConnectionState(connection net.Conn, state http.ConnState) {
 	connlimit.TrackState(connection, state)
-	if secured := connection.(*tls.Conn); state == http.StateActive && secured.ConnectionState().NegotiatedProtocol == "h2" {
+	if secured := connection.(*tls.Conn); state == http.StateActive &&
+		secured.ConnectionState().NegotiatedProtocol == "h2" {
 		secured.NetConn().(*connlimit.Conn).Conn.(*rpc.CoalescingConnection).EnableCoalescing()
 	}
 }

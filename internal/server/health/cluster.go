@@ -169,7 +169,8 @@ func (c *Cluster) ListProblems() []string {
 
 // ListWarnings returns what weakens the guarantees of the commits that do occur.
 func (c *Cluster) ListWarnings() []string {
-	warnings := append([]string{}, slices.Concat(c.listLossWarnings(), c.listSharedStoreWarnings(), c.listZoneWarnings(), c.listJudgeWarnings())...)
+	warnings := append([]string{}, slices.Concat(c.listLossWarnings(), c.listSharedStoreWarnings(),
+		c.listZoneWarnings(), c.listJudgeWarnings())...)
 	addWarning := func(format string, arguments ...any) { warnings = append(warnings, fmt.Sprintf(format, arguments...)) }
 	if reportCount, description := c.describeSecondHistory(); reportCount > 0 && reportCount <= c.Log.ByzantineCount {
 		warnings = append(warnings, description)

@@ -24,7 +24,10 @@ func (c *Cluster) describeSharedStores() (texts []string, lossCount int) {
 	for _, group := range storeIDs.GroupByStore(members) {
 		if len(group) > 1 {
 			names := describeValidators(c.Log, validatorset.New(group...))
-			texts = append(texts, fmt.Sprintf("%d validators share one object store, which counts once: %s", len(group), names))
+			texts = append(
+				texts,
+				fmt.Sprintf("%d validators share one object store, which counts once: %s", len(group), names),
+			)
 		}
 	}
 	return texts, storeIDs.CountTolerableLosses(genesis.NewShardLayout(len(members)), members)
@@ -44,6 +47,7 @@ func (c *Cluster) listSharedStoreProblems() []string {
 	if len(texts) == 0 || lossCount >= c.Log.ByzantineCount {
 		return nil
 	}
-	return []string{fmt.Sprintf("validators share object stores, so the archive tolerates the loss of %d, and eviction needs %d; "+
-		"admission stops once the hot windows are full; next step: %s", lossCount, c.Log.ByzantineCount, sharedStoreStep)}
+	const format = "validators share object stores, so the archive tolerates the loss of %d, and eviction needs %d; " +
+		"admission stops once the hot windows are full; next step: %s"
+	return []string{fmt.Sprintf(format, lossCount, c.Log.ByzantineCount, sharedStoreStep)}
 }

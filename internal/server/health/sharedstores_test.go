@@ -21,11 +21,22 @@ func TestSharedObjectStoreIsAWarningAndAProblemOnceItStopsEviction(t *testing.T)
 			cluster.Endpoints = append(cluster.Endpoints, Endpoint{Status: status})
 		}
 		warnings, problems := strings.Join(cluster.ListWarnings(), "\n"), strings.Join(cluster.ListProblems(), "\n")
-		if strings.Contains(warnings, fmt.Sprintf("%d validators share one object store", sharingCount)) != (sharingCount > 1) {
-			t.Errorf("%d validators in one store give the warnings %q, expected one only for several", sharingCount, warnings)
+		if strings.Contains(
+			warnings,
+			fmt.Sprintf("%d validators share one object store", sharingCount),
+		) != (sharingCount > 1) {
+			t.Errorf(
+				"%d validators in one store give the warnings %q, expected one only for several",
+				sharingCount,
+				warnings,
+			)
 		}
 		if strings.Contains(problems, "share object stores") != (sharingCount > 10) {
-			t.Errorf("%d validators in one store give the problems %q, expected one only above 10", sharingCount, problems)
+			t.Errorf(
+				"%d validators in one store give the problems %q, expected one only above 10",
+				sharingCount,
+				problems,
+			)
 		}
 	}
 }

@@ -17,8 +17,8 @@ const (
 
 // concurrencyLimit learns from rate limits how many calls the provider takes at a time.
 //
-// An episode begins with a rate limit, and ends with the longest delay that its errors name. Its admitted calls are those
-// that were running at its beginning and got no rate limit.
+// An episode begins with a rate limit, and ends with the longest delay that its errors name. Its admitted calls are
+// those that were running at its beginning and got no rate limit.
 //
 // Invariants:
 //

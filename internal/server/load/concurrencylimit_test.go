@@ -8,7 +8,8 @@ import (
 	"github.com/pilgrim-cloud/declog/judge"
 )
 
-// providerModel runs a backlog through a JudgeQueue as the voter and an agent's endpoint do: a call during a delay fails
+// providerModel runs a backlog through a JudgeQueue as the voter and an agent's endpoint do: a call during a delay
+// fails
 // without a request, and a failed call is added again after that delay.
 type providerModel struct {
 	// isRefused decides on a request beside runningCount others.
@@ -78,8 +79,20 @@ func TestFixedConcurrencyOfAProviderIsUsedWhateverDelayItNames(t *testing.T) {
 			m.isRefused = func(_ time.Duration, runningCount int) bool { return runningCount >= limit }
 			const roundCount = 1000
 			elapsed, least := m.runBacklog(roundCount*limit, 64), roundCount*m.callDuration
-			if t.Logf("limit %d, delay %v: %v, %d refusals", limit, retryAfter, elapsed, m.refusedCount); elapsed > least*5/4 {
-				t.Errorf("with the limit %d and a delay of %v the backlog took %v, expected about %v", limit, retryAfter, elapsed, least)
+			if t.Logf(
+				"limit %d, delay %v: %v, %d refusals",
+				limit,
+				retryAfter,
+				elapsed,
+				m.refusedCount,
+			); elapsed > least*5/4 {
+				t.Errorf(
+					"with the limit %d and a delay of %v the backlog took %v, expected about %v",
+					limit,
+					retryAfter,
+					elapsed,
+					least,
+				)
 			}
 		}
 	}

@@ -75,7 +75,9 @@ type JudgeQueue struct {
 
 // NewJudgeQueue returns an empty queue. getMaxConcurrency returns 0 if the judge has no known limit.
 func NewJudgeQueue(getMaxConcurrency func() int) *JudgeQueue {
-	return &JudgeQueue{getMaxConcurrency: getMaxConcurrency, lastRounds: map[string]uint64{}, concurrency: newConcurrencyLimit()}
+	return &JudgeQueue{
+		getMaxConcurrency: getMaxConcurrency, lastRounds: map[string]uint64{}, concurrency: newConcurrencyLimit(),
+	}
 }
 
 func (q *JudgeQueue) getConcurrency() int {

@@ -44,7 +44,8 @@ func newCounters(registry *prometheus.Registry) *counters {
 // RegisterDroppedLogRecords may be called once. countDropped must be safe for concurrent use.
 func (m *Monitor) RegisterDroppedLogRecords(countDropped func() uint64) {
 	options := prometheus.CounterOpts{
-		Namespace: namespace, Name: "log_records_dropped_total", Help: "Log records lost because standard error blocked or failed.",
+		Namespace: namespace, Name: "log_records_dropped_total",
+		Help: "Log records lost because standard error blocked or failed.",
 	}
 	m.registry.MustRegister(prometheus.NewCounterFunc(options, func() float64 { return float64(countDropped()) }))
 }

@@ -252,8 +252,9 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 	server := api.Config{
 		MaxConnections: getMaxAPIConnections(descriptorLimit, n.memoryBudgetBytes),
 		EntryLease:     time.Duration(config.EntryLeaseSeconds) * time.Second,
-		Log:            log, LatestLog: latestLog, Name: record.GetName(), Key: n.key, Logger: n.logger, MemoryBytes: n.memoryBudgetBytes,
-		GetBackend: n.backend.Load, CheckStorage: n.checkWatermarkDisk, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
+		Log:            log, LatestLog: latestLog, Name: record.GetName(), Key: n.key, Logger: n.logger,
+		MemoryBytes: n.memoryBudgetBytes,
+		GetBackend:  n.backend.Load, CheckStorage: n.checkWatermarkDisk, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
 		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, Escalations: n.escalations,
 		JudgeUsage: n.judgeUsage, Shadow: n.shadow, GetSecondHistory: func() string { return n.forks.getDescription() },
 		HasRecovered: func(now time.Time, lineage string) bool {

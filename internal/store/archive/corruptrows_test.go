@@ -147,7 +147,11 @@ func TestRepeatedConfirmationsReadALargeWindowInFullOnce(t *testing.T) {
 	service.env.Bucket = fullReadCountingBucket{service.env.Bucket, readCounts}
 	requestConfirmation := func() (isConfirmed bool) {
 		request := &pb.SegmentReadRequest{Number: 1, ConfirmsObject: true}
-		service.server.ServeRead(0, request, func(response *pb.SegmentReadResponse) { isConfirmed = response.GetIsConfirmed() })
+		service.server.ServeRead(
+			0,
+			request,
+			func(response *pb.SegmentReadResponse) { isConfirmed = response.GetIsConfirmed() },
+		)
 		v.advanceFor(5 * time.Second)
 		return isConfirmed
 	}
@@ -183,7 +187,10 @@ func TestRebuiltObjectCountsOnlyAfterAFullRead(t *testing.T) {
 	v.suspendScrubs()
 	v.services[0].env.Bucket = corruptingBucket{v.services[0].env.Bucket}
 	if v.advanceFor(time.Minute); v.services[0].IsComplete() {
-		t.Errorf("the status is {%v} although each rebuilt object is corrupt, expected missing segments", v.services[0].GetStatus())
+		t.Errorf(
+			"the status is {%v} although each rebuilt object is corrupt, expected missing segments",
+			v.services[0].GetStatus(),
+		)
 	}
 	v.checkRedundancy("after the corrupt uploads", 1)
 }

@@ -8,7 +8,9 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 )
 
-func (c *cluster) formatStoreIDKey() string { return format.FormatLogKey(c.fixture.Log.ID) + "/store-id" }
+func (c *cluster) formatStoreIDKey() string {
+	return format.FormatLogKey(c.fixture.Log.ID) + "/store-id"
+}
 
 // shareFirstBucket moves the objects of the first validatorCount validators into the bucket of validator 0.
 func (v *virtualCluster) shareFirstBucket(validatorCount int) {

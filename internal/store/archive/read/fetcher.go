@@ -64,8 +64,9 @@ type readServer interface {
 
 func NewFetcher(env *environment.Environment, ownServer readServer) *Fetcher {
 	return &Fetcher{
-		env: env, ownServer: ownServer, PeerCount: len(env.Log.ListPeers()), OnDamage: func(uint64, validatorset.Set) {},
-		active: hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler), Queries: hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler),
+		env: env, ownServer: ownServer, PeerCount: len(env.Log.ListPeers()),
+		OnDamage: func(uint64, validatorset.Set) {},
+		active:   hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler), Queries: hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler),
 	}
 }
 

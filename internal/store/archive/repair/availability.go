@@ -89,7 +89,8 @@ func (a *shardAvailability) getLeastRedundancy() *int32 {
 	catalog := a.env.GetCatalog()
 	redundancy := a.getSegmentRedundancy(format.AllNumbers, func(r report, _ genesis.ShardLayout) format.NumberSet { return r.missingSegments })
 	for _, shards := range a.listLayouts(catalog.GetLast().GetEpoch(), a.env.Log.GetEpoch()) {
-		redundancy = min(redundancy, a.countDiskLosses(shards, func(r report) format.NumberSet { return r.missingEntries }))
+		listMissing := func(r report) format.NumberSet { return r.missingEntries }
+		redundancy = min(redundancy, a.countDiskLosses(shards, listMissing))
 	}
 	return new(int32(redundancy))
 }

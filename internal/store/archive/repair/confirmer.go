@@ -56,7 +56,11 @@ func (c *confirmer) getMatchLifetime() time.Duration {
 }
 
 // confirmObject reports each failed read to the reconciler. readBytes is 0 unless it has read the whole object.
-func (c *confirmer) confirmObject(segment *pb.Segment, layout format.Layout, done func(isConfirmed bool, readBytes uint64)) {
+func (c *confirmer) confirmObject(
+	segment *pb.Segment,
+	layout format.Layout,
+	done func(isConfirmed bool, readBytes uint64),
+) {
 	r, scheduler := c.repairer.Reconciler, c.repairer.env.Scheduler
 	number, size := segment.GetNumber(), layout.GetRowsSize(segment)
 	isHeld := func() bool { return c.repairer.listReadableSegments().Contains(number) }

@@ -23,11 +23,11 @@ const (
 	MaxActivePeerChecks = 16
 )
 
-// evictionCheck lets the store evict history only just after a confirmer has passed each of its segments. The reports do not
-// suffice, because a validator reports an object as held until the probe or the scrub happens to read it.
+// evictionCheck lets the store evict history only just after a confirmer has passed each of its segments. The reports
+// do not suffice, because a validator reports an object as held until the probe or the scrub happens to read it.
 //
-// This validator's own object confirms a segment. Once the eviction is urgent, so does the same check by peers
-// whose objects survive the loss of f object stores. A validator's shard is thus always on its disk or in a verified object,
+// This validator's own object confirms a segment. Once the eviction is urgent, so does the same check by peers whose
+// objects survive the loss of f object stores. A validator's shard is thus always on its disk or in a verified object,
 // unless those peers can rebuild it.
 type evictionCheck struct {
 	env        *environment.Environment
@@ -98,8 +98,9 @@ func (c *evictionCheck) selectValid(pass *evictionPass, held format.NumberSet) *
 	return pass
 }
 
-// discardSkipped ends the descent of pass at number once it has confirmed more bytes than the hot window has. An object is
-// smaller than the local data of its segment, so the earlier ones are history that a release before 0.5 skipped without a record.
+// discardSkipped ends the descent of pass at number once it has confirmed more bytes than the hot window has. An object
+// is smaller than the local data of its segment, so the earlier ones are history that a release before 0.5 skipped
+// without a record.
 func (c *evictionCheck) discardSkipped(pass *evictionPass, number uint64) {
 	if pass.confirmedCount >= minCheckedSegmentCount && pass.confirmedBytes > c.env.Store.GetWindowUsage().UsedBytes {
 		pass.pending = pass.pending.RemoveRange(format.NumberRange{End: number})
@@ -134,7 +135,9 @@ func (c *evictionCheck) startPass(candidate storage.EvictionCandidate) {
 // objectCheck examines the objects of segment, and passes done whether they confirm it.
 type objectCheck func(segment *pb.Segment, layout format.Layout, done func(isConfirmed bool))
 
-func (c *evictionCheck) startChecks(pass *evictionPass, source *segmentCheck, numbers format.NumberSet, check objectCheck) {
+func (c *evictionCheck) startChecks(
+	pass *evictionPass, source *segmentCheck, numbers format.NumberSet, check objectCheck,
+) {
 	for source.active.CountNumbers() < source.slotCount {
 		number, isFound := source.position.selectNext(numbers.Subtract(source.active))
 		if !isFound {
@@ -183,7 +186,9 @@ func (c *evictionCheck) checkOwnObject(segment *pb.Segment, layout format.Layout
 // checkPeerObjects asks each peer that reports the object as held to run ConfirmObject.
 func (c *evictionCheck) checkPeerObjects(segment *pb.Segment, layout format.Layout, done func(isConfirmed bool)) {
 	number, availability, liarCount := segment.GetNumber(), c.repairer.Availability, c.env.Log.ByzantineCount
-	request := &pb.SegmentReadRequest{RequestId: c.fetcher.AllocateRequestID(), Number: number, ConfirmsObject: true, IsRepair: true}
+	request := &pb.SegmentReadRequest{
+		RequestId: c.fetcher.AllocateRequestID(), Number: number, ConfirmsObject: true, IsRepair: true,
+	}
 	shards := genesis.ShardLayout{Count: layout.GetShardCount(), DataCount: layout.GetDataShardCount()}
 	peers := availability.listOtherHolders(number)
 	query := &hedge.Request[*pb.SegmentReadResponse]{

@@ -56,7 +56,7 @@ func (r *reconciler) scrubSegment(number uint64, done func(time.Duration)) {
 	})
 }
 
-// checkDigest reads the whole object of a segment that counts as held, and ends that state unless it matches its digest.
+// checkDigest reads a whole object, which no longer counts as held unless it matches its digest.
 func (r *reconciler) checkDigest(number uint64, done func(*pb.Segment, error)) {
 	r.verifier.proveObject(number, func(segment *pb.Segment, err error) {
 		if err != nil {

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// maxSuspectCount bounds the segments that one validator reports per suspectReportInterval, and its queue at a holder.
+	// maxSuspectCount bounds the segments that one validator reports per suspectReportInterval, and its queue at a
+	// holder.
 	maxSuspectCount = 1024
 	// suspectReportInterval is the time for which a validator does not report a segment to the same holder again.
 	suspectReportInterval = environment.MaxProbeInterval
@@ -38,7 +39,10 @@ func (s *suspectReporter) reportSuspects(number uint64, holders validatorset.Set
 		if holder == s.env.Self {
 			s.queue.addSegment(holder, number)
 		} else {
-			s.env.SendMessage(holder, &pb.ArchiveMessage{Body: &pb.ArchiveMessage_SuspectSegment{SuspectSegment: number}})
+			s.env.SendMessage(
+				holder,
+				&pb.ArchiveMessage{Body: &pb.ArchiveMessage_SuspectSegment{SuspectSegment: number}},
+			)
 		}
 	}
 	s.informed[number] = s.informed[number].Union(holders)
