@@ -5,8 +5,7 @@ import "slices"
 // ObjectStoreIDs holds, by validator index, the ID that each validator has read from its object store.
 //
 // Validators with equal IDs share a store, and lose their shards together. One without an ID counts as having a store
-// of
-// its own, so it must report no object as held. A liar that claims another's ID subtracts no more than its own shard.
+// of its own, so it must report no object as held. A liar that claims another's ID subtracts only its own shard.
 type ObjectStoreIDs []string
 
 // GroupByStore returns the validators of each store, in the order of their first members.

@@ -9,8 +9,7 @@ import (
 )
 
 // providerModel runs a backlog through a JudgeQueue as the voter and an agent's endpoint do: a call during a delay
-// fails
-// without a request, and a failed call is added again after that delay.
+// fails without a request, and a failed call is added again after that delay.
 type providerModel struct {
 	// isRefused decides on a request beside runningCount others.
 	isRefused                func(now time.Duration, runningCount int) bool

@@ -21,8 +21,7 @@ const (
 )
 
 // getMaxAPIConnections leaves half of the descriptors that no stranger can hold to the store, the safety file, the
-// peers
-// and the agents. memoryBudgetBytes is 0 if there is no budget.
+// peers and the agents. memoryBudgetBytes is 0 if there is no budget.
 func getMaxAPIConnections(descriptorLimit uint64, memoryBudgetBytes int64) int {
 	maxCount := (int64(min(descriptorLimit, 1<<20)) - peerHandshakeDescriptors - 2*maxAuxiliaryConnections) / 2
 	if memoryBudgetBytes > 0 {

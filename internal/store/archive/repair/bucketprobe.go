@@ -23,6 +23,8 @@ type probe struct {
 	lastRebuilt format.NumberRange
 	// unreadable holds all stored segments before the first probe, and while the newest object is unreadable.
 	unreadable format.NumberRange
+	// hadNoObject means that all objects counted as missing at the previous probe, as after a long outage.
+	hadNoObject bool
 }
 
 func (p *probe) addSealed(stored format.NumberRange, held format.NumberSet) {
@@ -51,17 +53,18 @@ func (r *reconciler) recheckSegment(number uint64, done func(time.Duration)) {
 func (r *reconciler) probeBucket(done func(time.Duration)) bool {
 	stored, present := r.getStoredSegments(), r.getPresent()
 	if present.IsEmpty() {
-		r.Probe.unreadable = format.NumberRange{}
+		r.Probe.unreadable, r.Probe.hadNoObject = format.NumberRange{}, true
 		return false
 	}
 	r.Probe.DueAt = r.env.Scheduler.GetElapsed() + min(environment.MaxProbeInterval-2*readRetryTimeout, r.env.ScrubInterval)
 	bounds := present.GetBounds()
 	r.probeSegment(bounds.First, func(isOldestUnreadable bool) {
 		r.probeSegment(bounds.End-1, func(isNewestUnreadable bool) {
-			if writer := r.Restorer.writer; !isNewestUnreadable && !r.Probe.unreadable.IsEmpty() && errors.Is(writer.LastError, objectstore.ErrUnreadable) {
+			endsOutage := !isNewestUnreadable && (r.Probe.hadNoObject || !r.Probe.unreadable.IsEmpty())
+			if writer := r.Restorer.writer; endsOutage && errors.Is(writer.LastError, objectstore.ErrUnreadable) {
 				writer.LastError = nil // The outage that failed the upload's read has ended.
 			}
-			r.Probe.unreadable = format.NumberRange{}
+			r.Probe.unreadable, r.Probe.hadNoObject = format.NumberRange{}, false
 			switch rebuilt := r.Probe.lastRebuilt; {
 			case isNewestUnreadable:
 				r.Probe.unreadable = stored

@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -62,7 +63,7 @@ func (s *storeIdentity) refreshID() {
 func (s *storeIdentity) loadOrCreateID(now time.Duration) (string, error) {
 	env, key := s.env, format.FormatLogKey(s.env.Log.ID)+"/store-id"
 	id, err := s.readID(key)
-	if !objectstore.IsLoss(err) {
+	if !objectstore.IsLoss(err) && !storage.IsReadFault(err) {
 		return id, err
 	}
 	elapsed := binary.BigEndian.AppendUint64(nil, uint64(now))

@@ -79,13 +79,15 @@ func (q *suspectQueue) takeSegment(candidates, postponed format.NumberSet) (numb
 }
 
 // checkNextSuspect postpones an unchecked segment, because the read of its trailer can count it as held again.
+// It also waits for the end of an outage of the store, which would make each reported object count as damaged.
 func (r *reconciler) checkNextSuspect(done func(time.Duration)) bool {
 	if !slices.ContainsFunc(r.suspects.byReporter, func(numbers format.NumberSet) bool { return !numbers.IsEmpty() }) {
 		return false
 	}
 	// The other stored segments count as missing already, and another task reads their objects in full.
 	candidates := r.getHeld().AddRanges(r.unchecked...)
-	number, isFound := r.suspects.takeSegment(candidates, r.active.AddRanges(r.unchecked...))
+	postponed := r.active.AddRanges(r.unchecked...).AddRanges(r.Probe.unreadable)
+	number, isFound := r.suspects.takeSegment(candidates, postponed)
 	if isFound {
 		r.runExclusively(number, r.checkSuspect, done)
 	}
