@@ -26,6 +26,7 @@ The earlier conditions of eviction still apply, and no message or file has chang
 
 ## What it does not cover
 
+[V6-1](v6-1-eviction-trusts-trailers.md) has closed both gaps below.
 The reads prove that an object exists at its full length. Corrupt rows are found only by the scrub; reading whole objects would about double its traffic at peak load.
 A check covers at most the newest `4 * hot_window_bytes / segment_bytes` segments of its range, and at least 1,024, because the first partition after a state transfer spans all earlier history.
 That is 32 times the full segments of a partition. It was still too many, so [V5-433](v5-433-eviction-checks-skipped-history.md) omits the skipped history.

@@ -19,7 +19,7 @@ The read of one byte and the separate recheck are deleted.
 
 ## What it does not cover
 
-Corruption that leaves the trailer intact passes both checks until the scrub finds it. If fewer than `t+1` objects of a segment are intact then, eviction deletes the last copy. The manual says so.
+Corruption that leaves the trailer intact passes both checks until the scrub finds it. If fewer than `t+1` objects of a segment are intact then, eviction deletes the last copy. [V6-1](v6-1-eviction-trusts-trailers.md) has closed that gap.
 
 ## Test
 

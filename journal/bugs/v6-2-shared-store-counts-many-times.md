@@ -1,0 +1,46 @@
+# V6-2: one object store that all validators shared reported the maximum redundancy
+
+Found by a model that reviewed the archive of release 0.5.
+
+## How it showed
+
+Sixteen processes had the same `archive.directory`. `least_redundancy` was 10, and `status` exited with 0 and no warning.
+With the fix it is 0. `status` names the validators and exits with 1, and `member handover` waits.
+
+## Cause
+
+Redundancy counted validators, and nothing identified a store.
+
+## Fix
+
+Each store holds a random ID, which its validators report in `Holdings` and in their status. `genesis.ObjectStoreIDs.CountTolerableLosses` is the one count behind eviction, the peers' confirmation, the handover and `least_redundancy`.
+It removes the largest groups first. Eviction needs it to be at least `f`, because each liar can erase the store that it uses.
+
+| Option | Result |
+|---|---|
+| Compare paths and URLs | Rejected. `/var/lib/declog` or `localhost:9000` on two hosts are two stores, and two mounts can be one |
+| One shard for each store | Rejected. It gives -5 for this cluster, and `status` would report readable history as lost |
+| Register IDs and failure domains in the ledger | Not built. Each move of a store would need a governance action, and the entry would stay true after a wrong mount |
+| Write the ID at the root of the bucket, above the prefix | Not built. Credentials are often limited to the prefix |
+| A token for each validator and start, which tells a copy from a shared store | Not built. It needs listings and agreement on a representative. A copied ID only understates, and the warning says which object to delete |
+| Refuse to start on a shared store | Rejected. An upgrade would stop the cluster at once, and a liar could claim any ID |
+
+A liar that reports another's ID joins that group, which subtracts no more than withholding its own shard.
+A bucket has no conditional write, so validators that create the ID together disagree until their next read, 5 s later.
+
+## What failed
+
+- The first check of a membership change also blocked a change of parameters, which the reproduction needs. It would have blocked a key rotation too. It now applies only if a validator departs.
+- A bad sector under `store-id` kept all objects from counting for good. `TestEachKindOfFileSurvivesEachFault` found that, and a read fault now replaces the ID.
+
+## What it does not cover
+
+Directories of one disk, and prefixes of one bucket, count as separate stores. Local clusters rely on that. With `f` = 0, eviction goes on into a shared store, and `status` only warns.
+
+## Cost
+
+One small read every 5 s, and 34 bytes in each report.
+
+## Tests
+
+`storeid_test.go` in the archive, `TestChangeAndHandoverCountASharedObjectStoreOnce`, and `TestTolerableStoreLossesMatchAnExhaustiveSearch`, which tries each set of lost stores for 2,000 random committees.
