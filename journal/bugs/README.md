@@ -1,5 +1,16 @@
 # All bugs since release 0.2
 
+## The bugs of release 0.5
+
+| ID | State | Bug |
+|---|---|---|
+| [V6-1](v6-1-eviction-trusts-trailers.md) | Closed | eviction deleted the last copy of a segment whose rows were corrupt |
+| [V6-2](v6-2-shared-store-counts-many-times.md) | Closed | one object store that all validators shared reported the maximum redundancy |
+| [V6-3](v6-3-blocked-log-output.md) | Closed | a blocked standard error stopped all commits |
+| [V6-4](v6-4-leaked-connections.md) | Closed | leaked connections used up the validators' descriptors |
+| [V6-5](v6-5-burst-after-retry-after.md) | Closed | each pause of a rate limit ended with a burst |
+| [V6-7](v6-7-median-hides-slow-judges.md) | Closed | `report` understated a lineage's p99 |
+
 ## The bugs of release 0.4, and those found while fixing them
 
 Each has a file. "Open" means that all or a part of it is still a [known issue](../../README.md#known-issues); the file says which.
