@@ -49,7 +49,7 @@ func NewBallotPage(committee *signing.Committee, firstHeight uint64, blocks []*p
 	p := &BallotPage{committee: committee, firstHeight: firstHeight, attemptIDs: make([][]signing.Digest, len(blocks)), attempts: map[signing.Digest][]encodedAttempt{}}
 	for offset, block := range blocks {
 		for _, signed := range block.GetBallots() {
-			body, attempts, err := ballot.DecodeWithBytes(signed, nil)
+			body, attempts, err := ballot.DecodeServed(signed, nil)
 			if err != nil {
 				continue
 			}

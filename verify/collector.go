@@ -145,7 +145,7 @@ func (c *ballotCollector) collectBallot(proof *ballot.Proof, height uint64) {
 			if _, err := ballot.Verify(c.decision.Configuration.Committee, proof.Signed); err != nil {
 				return
 			}
-			proof.Groups = make([][]ballot.Statement, len(groups))
+			proof.Signed, proof.Groups = ballot.StripCiphertexts(proof.Signed), make([][]ballot.Statement, len(groups))
 		}
 		if ids := c.resolvePositions(members...); ids != nil && group.MatchesIDs(ids) {
 			proof.Groups[index] = c.reader.BuildStatements(members, ids)
@@ -173,7 +173,7 @@ func (c *ballotCollector) isNeeded(validator int, record ballot.Record) bool {
 func (c *ballotCollector) needsRepetition(proof *ballot.Proof) bool {
 	_, isRepeated := c.ballotCounts[assertion{int(proof.Body.GetValidator()), repeatedText}]
 	return isRepeated && !slices.ContainsFunc(c.ballots, func(other *backingBallot) bool {
-		return bytes.Equal(other.Signed.GetBody(), proof.Signed.GetBody())
+		return bytes.Equal(other.Signed.GetSignature(), proof.Signed.GetSignature())
 	})
 }
 

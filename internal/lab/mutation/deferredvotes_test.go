@@ -66,6 +66,15 @@ func init() {
 			"TestBlockOfVersion5SkipsABallotWithAFieldOfVersion6", "admitted attempts",
 		},
 		{
+			"no block has a ballot without its ciphertexts", "internal/protocol/ballot/decode.go",
+			"len(ballot.GetRationaleCiphertextsDigest()) > 0 {", "false {",
+			"TestLeaderCannotOrderInlineVotesWithoutTheirCiphertexts", "ordered verdict is VERDICT_ENDORSE",
+		},
+		{
+			"a certificate has no ciphertext", "verify/collector.go", "ballot.StripCiphertexts(proof.Signed)", "proof.Signed",
+			"TestRandomBatchesLeaveNoVoteWithoutADurableRationale", "expected only their digest",
+		},
+		{
 			"a stage widens at once for dissent outside it", directory + "panel.go",
 			"case l.getRules().IsVersion6 && rule.MayCommit", "case false && rule.MayCommit",
 			"TestCommitThatAwaitsDissentOutsideTheStageWidensAtOnce", "widened attempts is",

@@ -37,8 +37,9 @@ func EncodeBody(ballot *pb.Ballot, statements []Statement) []byte {
 }
 
 // BuildMessage returns the digest of a ballot body, which a validator signs alone or with a block vote.
+// StripCiphertexts does not change it.
 func BuildMessage(scope signing.Scope, body []byte) signing.Digest {
-	return scope.BuildMessage("ballot", body)
+	return scope.BuildMessage("ballot", stripBody(body))
 }
 
 // HashAttemptIDs returns the digest of a Group whose statements refer to ids, one ID per statement.

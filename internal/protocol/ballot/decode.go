@@ -3,6 +3,7 @@ package ballot
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/pilgrim-cloud/declog/internal/net/wire"
@@ -27,8 +28,17 @@ func Decode(signed *pb.SignedBallot) (*pb.Ballot, error) {
 
 // DecodeWithBytes is Decode, and also appends one element per attempt to attemptBytes.
 func DecodeWithBytes(signed *pb.SignedBallot, attemptBytes []AttemptBytes) (*pb.Ballot, []AttemptBytes, error) {
+	ballot, attemptBytes, err := DecodeServed(signed, attemptBytes)
+	if len(ballot.GetRationaleCiphertextsDigest()) > 0 { // Its signature is valid, and its votes would count without their texts.
+		return nil, nil, errors.New("ballot has rationale_ciphertexts_digest in place of its ciphertexts")
+	}
+	return ballot, attemptBytes, err
+}
+
+// DecodeServed is DecodeWithBytes, but also accepts a result of StripCiphertexts.
+func DecodeServed(signed *pb.SignedBallot, attemptBytes []AttemptBytes) (*pb.Ballot, []AttemptBytes, error) {
 	body := signed.GetBody()
-	if len(body) > MaxBytes {
+	if len(body) > MaxBytes+maxStrippingGrowthBytes {
 		return nil, nil, fmt.Errorf("ballot body has %d bytes, limit is %d", len(body), MaxBytes)
 	}
 	if size := len(signed.GetSignature()); size != signing.SignatureSize {
@@ -60,9 +70,12 @@ func DecodeWithBytes(signed *pb.SignedBallot, attemptBytes []AttemptBytes) (*pb.
 		ballot.Claims = append(ballot.Claims, reader.ReadMessage(15))
 	}
 	ballot.RationaleBatch, ballot.RationaleAcknowledgements = reader.ReadBytes(16), reader.ReadBytes(17)
-	ballot.RationaleCiphertexts = reader.ReadBytes(18)
+	ballot.RationaleCiphertexts, ballot.RationaleCiphertextsDigest = reader.ReadBytes(18), reader.ReadBytes(19)
 	if err := reader.Finish(); err != nil {
 		return nil, nil, fmt.Errorf("decode ballot body: %w", err)
+	}
+	if len(body) > MaxBytes && len(ballot.GetRationaleCiphertextsDigest()) == 0 {
+		return nil, nil, fmt.Errorf("ballot body has %d bytes, limit is %d", len(body), MaxBytes)
 	}
 	if size := len(ballot.GetRationaleCiphertexts()); size > MaxInlineRationaleBytes {
 		return nil, nil, fmt.Errorf("rationale_ciphertexts has %d bytes, limit is %d", size, MaxInlineRationaleBytes)

@@ -35,6 +35,8 @@ func fillMessage(message protoreflect.Message) {
 func FuzzDecode(f *testing.F) {
 	complete := &pb.Ballot{}
 	fillMessage(complete.ProtoReflect())
+	f.Add(signing.Marshal(complete))
+	complete.RationaleCiphertextsDigest = nil
 	body := signing.Marshal(complete)
 	f.Add(body)
 	for index := range body {
@@ -48,7 +50,8 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		expected := &pb.Ballot{}
 		isValid := signing.Unmarshal(body, expected) == nil && bytes.Equal(signing.Marshal(expected), body) &&
-			expected.GetVersion() == signing.FormatVersion && len(body) <= MaxBytes && len(expected.GetAttempts()) <= 1+len(body)/bytesPerAttempt
+			expected.GetVersion() == signing.FormatVersion && len(body) <= MaxBytes && len(expected.GetAttempts()) <= 1+len(body)/bytesPerAttempt &&
+			len(expected.GetRationaleCiphertexts()) <= MaxInlineRationaleBytes && len(expected.GetRationaleCiphertextsDigest()) == 0
 		decoded, attemptBytes, err := DecodeWithBytes(&pb.SignedBallot{Body: body, Signature: make([]byte, signing.SignatureSize)}, nil)
 		if isValid != (err == nil) || isValid && !proto.Equal(decoded, expected) {
 			t.Fatalf("decoded {%v} with error %v, expected {%v} with validity %t", decoded, err, expected, isValid)

@@ -18,9 +18,12 @@ type Proof struct {
 
 // DecodeProof checks the attempt IDs against the ballot's digests. It does not verify the signature.
 func DecodeProof(encoded *pb.BallotProof) (*Proof, error) {
-	body, err := Decode(encoded.GetBallot())
+	body, _, err := DecodeServed(encoded.GetBallot(), nil)
 	if err != nil {
 		return nil, err
+	}
+	if len(body.GetRationaleCiphertexts()) > 0 {
+		return nil, errors.New("ballot has rationale_ciphertexts, expected only their digest")
 	}
 	var reader Reader
 	records, groups, err := reader.ReadGroups(body)

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -96,4 +97,29 @@ func TestInlineCiphertextsAreBounded(t *testing.T) {
 	if err := decode(MaxInlineRationaleBytes + 1); err == nil || !strings.Contains(err.Error(), "rationale_ciphertexts has 131073 bytes") {
 		t.Fatalf("error is %v, expected one that names rationale_ciphertexts", err)
 	}
+}
+
+func FuzzStripCiphertexts(f *testing.F) {
+	for _, size := range []int{0, 1, 300} {
+		f.Add(EncodeBody(&pb.Ballot{Sequence: 7, RationaleCiphertexts: make([]byte, size)}, listExampleStatements()))
+	}
+	f.Add(EncodeBody(&pb.Ballot{SignedAction: make([]byte, MaxBytes-10), RationaleCiphertexts: []byte{1}}, nil))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		signed := &pb.SignedBallot{Body: body, Signature: make([]byte, signing.SignatureSize)}
+		stripped := StripCiphertexts(signed)
+		expected, err := Decode(signed)
+		if err != nil {
+			return
+		}
+		if ciphertexts := expected.GetRationaleCiphertexts(); len(ciphertexts) > 0 {
+			digest := signing.Hash("rationale-ciphertexts", ciphertexts)
+			expected.RationaleCiphertexts, expected.RationaleCiphertextsDigest = nil, digest[:]
+		}
+		if actual, _, err := DecodeServed(stripped, nil); err != nil || !proto.Equal(actual, expected) {
+			t.Fatalf("stripped ballot is %.200v with error %v, expected %.200v", actual, err, expected)
+		}
+		if BuildMessage(signing.Scope{}, stripped.GetBody()) != BuildMessage(signing.Scope{}, body) {
+			t.Fatal("the stripped ballot has another digest")
+		}
+	})
 }

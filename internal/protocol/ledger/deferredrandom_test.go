@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -116,14 +117,15 @@ func (r *randomBatches) checkDecision(entry Entry) {
 	}
 	var readable validatorset.Set
 	for _, encoded := range certificate.GetBallots() {
-		body := require.Value(ballot.Decode(encoded.GetBallot()))
+		body := require.Value(ballot.DecodeProof(encoded)).Body
+		requireEqual(r.t, "presence of a ciphertext", bytes.Contains(encoded.GetBallot().GetBody(), []byte("ciphertext")), false)
 		announced, _ := ballot.DecodeRationaleBatch(body.GetRationaleBatch())
 		single := &pb.Certificate{Entry: entry.Entry, Attempts: certificate.GetAttempts(), Ballots: []*pb.BallotProof{encoded}}
 		hasRationale := len(require.Value(verify.ListRationales(single))) > 0
 		if hasRationale && len(body.GetRationaleBatch()) > 0 && !voters.Contains(int(body.GetValidator())) {
 			r.t.Fatalf("entry %d lists a rationale of validator %d, whose vote it omits", entry.Entry.GetIndex(), body.GetValidator())
 		}
-		if hasRationale && (len(body.GetRationaleCiphertexts()) > 0 || r.isDurable[announced.ShardRoot]) {
+		if hasRationale && (len(body.GetRationaleCiphertextsDigest()) > 0 || r.isDurable[announced.ShardRoot]) {
 			readable.Add(int(body.GetValidator()))
 		}
 	}

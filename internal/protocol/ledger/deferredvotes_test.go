@@ -280,3 +280,16 @@ func TestDeferredEndorsementsOutlastTheLongestBacklog(t *testing.T) {
 	h.runFor(1_000)
 	h.requireDecision(h.makeDurable(batches...), committed, 0)
 }
+
+func TestLeaderCannotOrderInlineVotesWithoutTheirCiphertexts(t *testing.T) {
+	h := newHarness(t)
+	id := h.startVoting("key", "network")
+	h.queueInline(validatorset.New(0), id, newEndorsement(""))
+	signed := h.signBallot(0, h.height+1, h.nowMs)
+	h.extraBallots = append(h.extraBallots, ballot.StripCiphertexts(signed))
+	h.executeBlock(0)
+	h.requireDeferral(id, 0, pb.Verdict_VERDICT_UNSPECIFIED, false, false)
+	h.extraBallots = append(h.extraBallots, signed)
+	h.executeBlock(0)
+	h.requireDeferral(id, 0, pb.Verdict_VERDICT_ENDORSE, false, false)
+}

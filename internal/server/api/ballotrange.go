@@ -67,7 +67,7 @@ func (b *Backend) selectServedBallots(block *pb.Block) (served []*pb.SignedBallo
 		case slices.ContainsFunc(body.GetAttempts(), isRedacted):
 			return nil
 		case len(body.GetAttempts()) > 0 || len(body.GetStatements()) > 0:
-			served = append(served, proto.CloneOf(signed)) // The copy does not retain the omitted ballots, which no limit counts.
+			served = append(served, proto.CloneOf(ballot.StripCiphertexts(signed))) // The copy does not retain the omitted ballots, which no limit counts.
 		}
 	}
 	return served

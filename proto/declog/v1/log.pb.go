@@ -264,8 +264,10 @@ type Ballot struct {
 	RationaleAcknowledgements []byte `protobuf:"bytes,17,opt,name=rationale_acknowledgements,json=rationaleAcknowledgements,proto3" json:"rationale_acknowledgements,omitempty"`
 	// Encrypted rationales of this ballot's votes, which the block itself makes durable.
 	RationaleCiphertexts []byte `protobuf:"bytes,18,opt,name=rationale_ciphertexts,json=rationaleCiphertexts,proto3" json:"rationale_ciphertexts,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Replaces rationale_ciphertexts in what the validator signs and in what clients get. No ballot of a block has it.
+	RationaleCiphertextsDigest []byte `protobuf:"bytes,19,opt,name=rationale_ciphertexts_digest,json=rationaleCiphertextsDigest,proto3" json:"rationale_ciphertexts_digest,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *Ballot) Reset() {
@@ -420,6 +422,13 @@ func (x *Ballot) GetRationaleAcknowledgements() []byte {
 func (x *Ballot) GetRationaleCiphertexts() []byte {
 	if x != nil {
 		return x.RationaleCiphertexts
+	}
+	return nil
+}
+
+func (x *Ballot) GetRationaleCiphertextsDigest() []byte {
+	if x != nil {
+		return x.RationaleCiphertextsDigest
 	}
 	return nil
 }
@@ -1846,7 +1855,7 @@ var File_declog_v1_log_proto protoreflect.FileDescriptor
 
 const file_declog_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x15declog/v1/claim.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\xbb\x05\n" +
+	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x15declog/v1/claim.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\xfd\x05\n" +
 	"\x06Ballot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x1a\n" +
@@ -1868,7 +1877,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x06claims\x18\x0f \x03(\fR\x06claims\x12'\n" +
 	"\x0frationale_batch\x18\x10 \x01(\fR\x0erationaleBatch\x12=\n" +
 	"\x1arationale_acknowledgements\x18\x11 \x01(\fR\x19rationaleAcknowledgements\x123\n" +
-	"\x15rationale_ciphertexts\x18\x12 \x01(\fR\x14rationaleCiphertexts\"\xa9\x01\n" +
+	"\x15rationale_ciphertexts\x18\x12 \x01(\fR\x14rationaleCiphertexts\x12@\n" +
+	"\x1crationale_ciphertexts_digest\x18\x13 \x01(\fR\x1arationaleCiphertextsDigest\"\xa9\x01\n" +
 	"\fSignedAction\x12)\n" +
 	"\x06action\x18\x01 \x01(\v2\x11.declog.v1.ActionR\x06action\x12<\n" +
 	"\n" +
