@@ -116,9 +116,9 @@ func (m *resourceMapper) describeMissingItem(address string, item disclosure.Ite
 			line.Warning = cmp.Or(line.Warning, "it can contain a value of "+value.origin)
 		}
 	}
-	for _, value := range m.plan.getRemoteOutputs() {
+	for _, value := range m.plan.getPossibleSecrets() {
 		if value.isCopiedIn(text) {
-			line.Warning = cmp.Or(line.Warning, "it contains "+value.origin+", which the remote state can mark as sensitive")
+			line.Warning = cmp.Or(line.Warning, "it contains "+value.origin+", which can be a secret")
 		}
 	}
 	isIdentifier := item.Attribute == "affects" || strings.HasSuffix(item.Attribute, ".id")
@@ -129,9 +129,16 @@ func (m *resourceMapper) describeMissingItem(address string, item disclosure.Ite
 	return line
 }
 
-// listRemoteOutputs returns the outputs of each terraform_remote_state, which drops their marks.
-func (p *planMapper) listRemoteOutputs() []sensitiveValue {
+// listPossibleSecrets returns the keys of each sensitive root variable, which are often plain names of members, and the
+// outputs of each terraform_remote_state, which drops their marks.
+func (p *planMapper) listPossibleSecrets() []sensitiveValue {
 	set := sensitiveValueSet{}
+	for name, variable := range p.document.Configuration.RootModule.Variables {
+		members, _ := p.document.Variables[name].Value.(attributes)
+		for key := range members {
+			set.addValue("a key of var."+name, key, variable.Sensitive)
+		}
+	}
 	for _, r := range p.getResourceValues() {
 		if outputs, _ := r.Values["outputs"].(attributes); r.Type == "terraform_remote_state" {
 			for name, value := range outputs {

@@ -244,6 +244,8 @@ func TestMissingLinesWarnOfPossibleCopiesAndWithholdSecrets(t *testing.T) {
 		{addMembers(formatTopic("abravoz"), formatSensitiveOutput(`"bravo"`, "")), "'abravoz' # Warning: it can contain", ""},
 		{addMembers(formatTopic("a-contract"), remoteState), "# Warning: it contains data.terraform_remote_state.b.outputs.tenant", ""},
 		{addMembers(formatTopic("a"), formatSensitiveOutput(`"has no mapping"`, "")), "# gaps: a value is withheld", "has no mapping"},
+		{strings.Replace(addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"contract"`, ""), ""), `"value":""`, `"value":{"contract":true}`, 1),
+			"'contract' # Warning: it contains a key of var.a", ""},
 		{credential, "an instance key holds a credential", "example-value"},
 	} {
 		lines := disclosure.FormatLines(listMissingLines(t, readSavedPlan(t, test.plan, ""), ""))
@@ -272,12 +274,15 @@ func TestCopyInAnyPartOfAChangeIsRefusedDespiteAWildcard(t *testing.T) {
 }
 
 // One sensitive operand marks all conditions of the statement.
-func TestSensitiveExternalIDIsNeitherRefusedNorPrinted(t *testing.T) {
+func TestSensitiveExternalIDIsHiddenAndASensitiveConditionKeyIsRefused(t *testing.T) {
 	const document = `{"Statement":[{"Action":"sts:AssumeRole","Condition":{"StringEquals":{"sts:ExternalId":"contract"}}}]}`
 	const state = `"prior_state":{"values":{"root_module":{"resources":[{"address":"data.aws_iam_policy_document.b",
 		"mode":"data","type":"aws_iam_policy_document","sensitive_values":{"statement":[{"condition":true}]},
 		"values":{"statement":[{"condition":[{"test":"StringEquals","variable":"sts:ExternalId","values":["contract"]}]}]}}]}}}`
-	plan := readSavedPlan(t, formatCopyPlan("aws_iam_role", "create", "", fmt.Sprintf(`"assume_role_policy":%q`, document), state), "")
+	role := formatCopyPlan("aws_iam_role", "create", "", fmt.Sprintf(`"assume_role_policy":%q`, document), state)
+	const source = `locals { condition = { test = "StringEquals", variable = %s } }`
+	checkError(t, readSavedPlan(t, role, fmt.Sprintf(source, `sensitive(file("key.txt"))`)), "contains a value of")
+	plan := readSavedPlan(t, role, fmt.Sprintf(source, `"sts:ExternalId"`))
 	if text := disclosure.FormatLines(checkEachLineIsNeeded(t, plan)) + formatLoggedText(plan); strings.Contains(text, "contract") {
 		t.Errorf("the lines or the log have the external ID: %s", text)
 	}

@@ -109,8 +109,8 @@ type planMapper struct {
 	sensitiveValues []sensitiveValue
 	// getResourceValues caches listResourceValues.
 	getResourceValues func() []stateResource
-	// getRemoteOutputs caches listRemoteOutputs.
-	getRemoteOutputs func() []sensitiveValue
+	// getPossibleSecrets caches listPossibleSecrets.
+	getPossibleSecrets func() []sensitiveValue
 	// providers caches listProviderBlocks.
 	providers map[string]map[providerAddress]*providerBlock
 	// stateAccounts are those of all ARNs and caller identities in the state.
@@ -177,7 +177,7 @@ func (p *Plan) readResources(digestKey []byte) (mappers []*resourceMapper) {
 		sensitiveValues: p.listSensitiveValues(),
 	}
 	shared.getResourceValues = sync.OnceValue(p.listResourceValues)
-	shared.getRemoteOutputs = sync.OnceValue(shared.listRemoteOutputs)
+	shared.getPossibleSecrets = sync.OnceValue(shared.listPossibleSecrets)
 	shared.observeAccounts()
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned, p.listEphemeralChanges()) {
 		if mapper := shared.readResource(&resource); resource.hasEffect() {

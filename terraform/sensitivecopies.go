@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/go-json-experiment/json"
 	"github.com/tidwall/gjson"
 )
 
@@ -105,9 +106,6 @@ func (s sensitiveValueSet) addResource(r resourceIdentity, values attributes, ma
 		addAttribute = s.addValue
 	}
 	for name, value := range values {
-		if r.Type == "aws_iam_policy_document" {
-			value = omitConditionNames(value)
-		}
 		// The provider marks the value of every parameter, also of one that AWS stores in clear text.
 		if r.Type != "aws_ssm_parameter" || name != "value" || values["type"] != "String" && values["type"] != "StringList" {
 			addAttribute(joinAddress(r.Address, name), value, selectMarks(marks, name))
@@ -118,22 +116,33 @@ func (s sensitiveValueSet) addResource(r resourceIdentity, values attributes, ma
 	}
 }
 
-// omitConditionNames returns a copy of a policy document's statements without the operators and the plain keys of their
-// conditions. One sensitive operand marks the whole set of conditions, and so also names such as sts:ExternalId.
-func omitConditionNames(value any) any {
+// omitConditionNames returns a copy of value, a part of the policy document at address, without the operators and keys
+// of conditions that the configuration spells out. One sensitive operand marks the whole set of conditions, and so also
+// a constant such as sts:ExternalId.
+func (p *Plan) omitConditionNames(address string, value any) any {
 	switch value := value.(type) {
 	case []any:
-		return convertElements(value, omitConditionNames)
+		return convertElements(value, func(element any) any { return p.omitConditionNames(address, element) })
 	case attributes:
 		result := attributes{}
 		for name, member := range value {
-			if name != "test" && (name != "variable" || strings.ContainsAny(fmt.Sprint(member), "/.")) {
-				result[name] = omitConditionNames(member)
+			if text, _ := member.(string); name != "test" && name != "variable" || !p.hasLiteral(address, text) {
+				result[name] = p.omitConditionNames(address, member)
 			}
 		}
 		return result
 	}
 	return value
+}
+
+// hasLiteral reports whether text is a string in the sources, or a constant of the block at address.
+func (p *Plan) hasLiteral(address, text string) bool {
+	if configured := p.findConfiguration(address); configured != nil {
+		if encoded, _ := json.Marshal(configured.Expressions); strings.Contains(string(encoded), strconv.Quote(text)) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(p.sources, func(source string) bool { return strings.Contains(source, strconv.Quote(text)) })
 }
 
 // addModule adds the sensitive variables of the module at address and of its descendants. getInput returns nil for a value that the plan lacks.
@@ -175,6 +184,9 @@ func (p *Plan) listSensitiveValues() []sensitiveValue {
 		set.addOutput("output."+name, []any{output.Before, output.After}, []any{output.BeforeSensitive, output.AfterSensitive}, p.plannedChanges)
 	}
 	for _, r := range p.listResourceValues() {
+		if r.Type == "aws_iam_policy_document" && hasMark(r.SensitiveValues) {
+			r.Values, _ = p.omitConditionNames(r.Address, r.Values).(attributes)
+		}
 		set.addResource(r.resourceIdentity, r.Values, r.SensitiveValues)
 	}
 	return set.listValues(p.listPublicTexts())
