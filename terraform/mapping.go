@@ -109,6 +109,8 @@ type planMapper struct {
 	sensitiveValues []sensitiveValue
 	// getResourceValues caches listResourceValues.
 	getResourceValues func() []stateResource
+	// getOwnerIndexes caches indexOwners.
+	getOwnerIndexes func() map[string][]int
 	// getPossibleSecrets caches listPossibleSecrets.
 	getPossibleSecrets func() []sensitiveValue
 	// providers caches listProviderBlocks.
@@ -177,6 +179,7 @@ func (p *Plan) readResources(digestKey []byte) (mappers []*resourceMapper) {
 		sensitiveValues: p.listSensitiveValues(),
 	}
 	shared.getResourceValues = sync.OnceValue(p.listResourceValues)
+	shared.getOwnerIndexes = sync.OnceValue(shared.indexOwners)
 	shared.getPossibleSecrets = sync.OnceValue(shared.listPossibleSecrets)
 	shared.observeAccounts()
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned, p.listEphemeralChanges()) {

@@ -57,11 +57,42 @@ func readAssertions(values any) (tags []attributes) {
 	return append(tags, attributes{"description": findValue(values, "description")})
 }
 
+// indexOwners returns the indexes in the result of listResourceValues by each value, in lower case, by which a resource
+// can describe an owner. Without it, each rule of a plan would examine every resource.
+func (p *planMapper) indexOwners() map[string][]int {
+	indexes := map[string][]int{}
+	for index, r := range p.getResourceValues() {
+		principal := ownerReference{strings.TrimPrefix(r.Type, "aws_iam_"), r.Type}
+		for _, reference := range []ownerReference{{ownerType: groupType}, principal} {
+			for _, name := range reference.listOwnerNames(r.Type, r.Values) {
+				if text, _ := name.(string); text != "" {
+					indexes[strings.ToLower(text)] = append(indexes[strings.ToLower(text)], index)
+				}
+			}
+		}
+	}
+	return indexes
+}
+
+// listPossibleOwners returns the resources of any type that have the old or new name of the owner.
+func (m *resourceMapper) listPossibleOwners() (owners []stateResource) {
+	var indexes []int
+	for _, values := range []attributes{m.before, m.after} {
+		name, _ := values[findOwnerReference(m.resource.Type).attribute].(string)
+		indexes = append(indexes, m.plan.getOwnerIndexes()[strings.ToLower(name)]...)
+	}
+	slices.Sort(indexes)
+	for _, index := range slices.Compact(indexes) {
+		owners = append(owners, m.plan.getResourceValues()[index])
+	}
+	return owners
+}
+
 // listPlannedOwnerTags returns the result of readAssertions for the old and new values of each resource that describes the owner.
 // isComplete is set if one of them is the owner itself and is not forgotten, and so has all its current tags.
 func (m *resourceMapper) listPlannedOwnerTags() (tags []attributes, isComplete bool) {
 	reference := findOwnerReference(m.resource.Type)
-	for _, owner := range m.plan.getResourceValues() {
+	for _, owner := range m.listPossibleOwners() {
 		if !slices.ContainsFunc(reference.listOwnerNames(owner.Type, owner.Values), m.isOwnerName) {
 			continue
 		}

@@ -75,4 +75,17 @@ A write has no address, so it needs the lines of each resource to which it can b
 | 1,000 | 24,000 | 3.4, 3.5, 2.6 s | 2.4, 2.7, 3.1 s | 2.9 s |
 | 5,000 | 120,000 | 52.0, 49.4, 48.0 s | 45.5, 46.7, 38.9 s | 48.0 s |
 
-The check adds no measurable time. The quadratic growth is in both versions.
+The check adds no measurable time. The quadratic growth was in both versions: each rule searched all resources for its security group.
+With an index of the owners, three later runs took 1.2, 1.5 and 1.1 s for 1,000 rules, and 5.8, 5.2 and 6.1 s for 5,000.
+
+## Attempts to get past it
+
+The model that wrote the check ran 13 further configurations with OpenTofu, each with no file and with one that permits everything. Ten neither printed nor logged their secret.
+
+| Secret | Result |
+|---|---|
+| A condition key from `sensitive(file(...))` in a policy document | Printed, and logged under `*`. One sensitive operand marks all conditions, and the first version therefore took every plain key for a constant. Now only a key that the configuration spells out is one |
+| A key of a sensitive map, through `nonsensitive` | Printed without a warning, because the comparison has only values. It now has one. A refusal would fail each resource that has a word such as `name` |
+| The network address of a sensitive CIDR | Printed without a warning, like any computed value. It needs its line |
+
+Three scripts of `declog apply` passed with only the lines that `declog plan` had printed. A fourth lacked the line of its account, because `plan` had run without `--account`.
