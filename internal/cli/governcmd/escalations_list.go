@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
@@ -89,18 +91,51 @@ func (l *listCommand) printOpen(ctx, followCtx context.Context, cluster *client.
 			return err
 		}
 	}
-	entries, err := l.fetchOpenEntries(ctx, l.Application, cluster)
+	queue, err := l.fetchQueue(ctx, l.Application, cluster)
 	if err != nil {
 		return err
 	}
-	var escalations []audit.Escalation
-	for _, entry := range entries {
-		escalations = append(escalations, audit.DescribeEscalation(entry, nil))
+	escalations, omittedCount, err := l.describeQueue(ctx, cluster, queue)
+	if err != nil {
+		return err
 	}
+	printOmittedCount(l.Application, omittedCount)
 	if err := l.printEscalations(escalationsHeader, escalations...); err != nil || !l.isFollowed {
 		return err
 	}
-	return audit.FollowEscalations(followCtx, cluster, l.filter, logSize, escalations, func(changed audit.Escalation) error { return l.printEscalations("", changed) })
+	follower := audit.QueueFollower{
+		FirstIndex: logSize, HandleChange: func(changed audit.Escalation) error { return l.printEscalations("", changed) },
+	}
+	group, followCtx := errgroup.WithContext(followCtx)
+	group.Go(func() error {
+		return audit.FollowEscalations(followCtx, cluster, l.filter, logSize, escalations, follower.AddChange)
+	})
+	if queue.Gap != "" {
+		group.Go(func() error {
+			return follower.CloseGap(followCtx, escalations, gapRetryInterval, func(ctx context.Context) ([]audit.Escalation, bool, error) {
+				ctx, cancel := context.WithTimeout(ctx, l.reader.Cluster.Timeout)
+				defer cancel()
+				later, err := audit.FetchQueue(ctx, cluster, l.filter)
+				if err != nil {
+					return nil, true, err
+				}
+				open, _, err := l.describeQueue(ctx, cluster, later)
+				return open, later.Gap != "", err
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// gapRetryInterval separates the lists of --follow while they omit older escalations.
+const gapRetryInterval = 5 * time.Second
+
+func (l *listCommand) describeQueue(ctx context.Context, cluster *client.Client, queue *audit.Queue) (escalations []audit.Escalation, omittedCount int, err error) {
+	entries, omittedCount, err := queue.FetchEntries(ctx, cluster, int(l.limit))
+	for _, entry := range entries {
+		escalations = append(escalations, audit.DescribeEscalation(entry, nil))
+	}
+	return escalations, omittedCount, err
 }
 
 const escalationsHeader = "INDEX\tTIME\tSTATE\tREASON\tDOMAIN\tCLIENT\tCHANGE\n"
