@@ -152,19 +152,34 @@ func fetchFirstWithdrawal(ctx context.Context, cluster *client.Client, authoriza
 	return withdrawal, err
 }
 
+// listWithdrawalSearches returns the searches for the suspensions and the changes of the configuration that can
+// withdraw the authorization.
+func listWithdrawalSearches(authorization *verify.Decision) []*pb.SearchRequest {
+	endTimeMs := authorization.GetExecuteBy().UnixMilli() + 1
+	// Ledger time can decrease, so the entries after the authorization have no lower bound of time.
+	searches := []*pb.SearchRequest{
+		{Query: &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_SUSPENDED, EndTimeMs: endTimeMs}, FirstIndex: authorization.Index},
+		{Query: &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_CONFIGURED, EndTimeMs: endTimeMs}, FirstIndex: authorization.Index},
+	}
+	// Operators may have changed the configuration between the admission of a proposal and its commit.
+	if signed := authorization.Entry.GetDecision().GetSignedProposal(); signed != nil {
+		firstTimeMs := max(signed.GetExpiresAtMs()-authorization.Configuration.Parameters.GetMaxProposalLifetimeMs(), 0)
+		searches = append(searches, &pb.SearchRequest{
+			Query:      &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_CONFIGURED, FirstTimeMs: firstTimeMs, EndTimeMs: endTimeMs},
+			FirstIndex: authorization.Entry.GetConfiguration().GetEntryIndex(),
+		})
+	}
+	return searches
+}
+
 // fetchWithdrawal returns the denial that a suspension or a revocation before the execute-by time causes, or nil.
 func fetchWithdrawal(ctx context.Context, cluster *client.Client, authorization *verify.Decision) (*pb.ClaimRecord, error) {
-	var entries []*pb.Entry
-	endTimeMs := authorization.GetExecuteBy().UnixMilli() + 1
-	// Operators may have changed the configuration between the admission of a proposal and its commit.
-	configurations, firstIndex := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_CONFIGURED, EndTimeMs: endTimeMs}, authorization.Index
-	if signed := authorization.Entry.GetDecision().GetSignedProposal(); signed != nil {
-		configurations.FirstTimeMs = max(signed.GetExpiresAtMs()-authorization.Configuration.Parameters.GetMaxProposalLifetimeMs(), 0)
-		firstIndex = authorization.Entry.GetConfiguration().GetEntryIndex()
+	var searches []searchResults
+	for _, request := range listWithdrawalSearches(authorization) {
+		searches = append(searches, startSearch(ctx, cluster, request.GetQuery(), request.GetFirstIndex()))
 	}
-	// Ledger time can decrease, so the entries after the authorization have no lower bound of time.
-	searches := startOutcomeSearches(ctx, cluster, authorization.Index, endTimeMs, pb.Outcome_OUTCOME_SUSPENDED, pb.Outcome_OUTCOME_CONFIGURED)
-	for _, search := range append(searches, startSearch(ctx, cluster, configurations, firstIndex)) {
+	var entries []*pb.Entry
+	for _, search := range searches {
 		for found, err := range search {
 			if err != nil {
 				return nil, err
@@ -172,6 +187,11 @@ func fetchWithdrawal(ctx context.Context, cluster *client.Client, authorization 
 			entries = append(entries, found.Entry)
 		}
 	}
+	return findWithdrawal(ctx, cluster, authorization, entries)
+}
+
+// findWithdrawal is fetchWithdrawal for entries, the results of listWithdrawalSearches.
+func findWithdrawal(ctx context.Context, cluster *client.Client, authorization *verify.Decision, entries []*pb.Entry) (*pb.ClaimRecord, error) {
 	if len(entries) == 0 {
 		return nil, nil
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -30,9 +31,10 @@ func TestSuspensionSelectsOnlyTheCommitsOfItsDomain(t *testing.T) {
 	commit := &verify.Decision{Outcome: pb.Outcome_OUTCOME_COMMITTED, Configuration: log, Entry: &pb.Entry{Decision: &pb.Decision{Domain: "firewall"}}}
 	for domain, expected := range map[string]bool{"firewall": true, "access": false} {
 		action := &pb.Action{Body: &pb.Action_Suspension{Suspension: &pb.Suspension{Domain: domain}}}
-		suspension := &verify.Decision{Index: 1, Outcome: pb.Outcome_OUTCOME_SUSPENDED, Entry: &pb.Entry{Governance: &pb.Governance{Action: action}}}
-		if mayWithdraw(suspension, commit) != expected {
-			t.Errorf("mayWithdraw is %t for a suspension of %s, expected %t", !expected, domain, expected)
+		suspension := &verify.Decision{Index: 1, Outcome: pb.Outcome_OUTCOME_SUSPENDED, Entry: &pb.Entry{Index: 1, Governance: &pb.Governance{Action: action}}}
+		entries := selectGovernanceEntries([]*verify.Decision{suspension}, commit)
+		if _, index := ledger.FindWithdrawal(log, commit.Entry, entries, true); index != nil != expected {
+			t.Errorf("the commit is withdrawn = %t by a suspension of %s, expected %t", !expected, domain, expected)
 		}
 	}
 }

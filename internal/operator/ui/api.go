@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,6 +35,8 @@ type entryDetail struct {
 	Validators []audit.ValidatorVote `json:"validators"`
 	// Marks are those of the entry in a list, apart from its label.
 	Marks []string `json:"marks,omitempty"`
+	// Evidence has the items of an escalation that no vote cites. Operators decide on those too.
+	Evidence []evidenceItem `json:"evidence,omitempty"`
 	// Commands resolve an open escalation.
 	Commands []string `json:"commands,omitempty"`
 }
@@ -57,12 +61,13 @@ func (s *Server) getEntry(ctx context.Context, request *http.Request) (any, erro
 	requests.Go(func() { marked = s.fetchMarkedPage(ctx, 0, 0, []*verify.Decision{decision}) })
 	requests.Go(func() { execution, executionErr = audit.FetchExecution(ctx, s.cluster, decision) })
 	requests.Go(func() { references = audit.FetchReferences(ctx, s.cluster, decision) })
-	if len(decision.Entry.GetDecision().GetVotes().GetCitations()) > 0 {
+	isEscalation := decision.Outcome == pb.Outcome_OUTCOME_ESCALATED
+	if isEscalation || len(decision.Entry.GetDecision().GetVotes().GetCitations()) > 0 {
 		requests.Go(func() { evidence, evidenceErr = s.cluster.GetBundle(ctx, decision) })
 	}
 	requests.Wait()
 
-	if references.Resolution == nil && decision.Outcome == pb.Outcome_OUTCOME_ESCALATED {
+	if references.Resolution == nil && isEscalation {
 		detail.Commands = s.listResolveCommands(fmt.Sprint(decision.Index), references.Restriction != nil)
 	}
 	if detail.Marks = marked.Marks[decision.Index]; marked.Gap != "" {
@@ -73,8 +78,35 @@ func (s *Server) getEntry(ctx context.Context, request *http.Request) (any, erro
 	if detail.Explanation, err = audit.ExplainDecision(decision, evidence); err == nil {
 		detail.Execution, detail.References = execution, references
 		detail.AddRationale(ctx, s.cluster, decision)
+		if isEscalation && evidence != nil {
+			detail.Evidence = listUncitedItems(evidence, detail.Citations)
+		}
 	}
 	return detail, err
+}
+
+const maxItemExcerptBytes = 2000
+
+// evidenceItem is the beginning of one item of a bundle.
+type evidenceItem struct {
+	Name        string `json:"name"`
+	Kind        string `json:"kind"`
+	Attestor    string `json:"attestor,omitempty"`
+	Excerpt     string `json:"excerpt"`
+	IsTruncated bool   `json:"truncated,omitempty"`
+}
+
+func listUncitedItems(evidence *bundle.Bundle, citations []audit.Citation) (items []evidenceItem) {
+	for index, item := range evidence.ListItems() {
+		if !slices.ContainsFunc(citations, func(citation audit.Citation) bool { return int(citation.Item) == index+1 }) {
+			excerpt := item.Content[:min(len(item.Content), maxItemExcerptBytes)]
+			items = append(items, evidenceItem{
+				Name: item.Name, Kind: item.Kind, Attestor: item.Attestation.GetAttestor(),
+				Excerpt: strings.ToValidUTF8(string(excerpt), "\uFFFD"), IsTruncated: len(excerpt) < len(item.Content),
+			})
+		}
+	}
+	return items
 }
 
 // rationalesTimeout bounds the wait for a voter that is down, whose rationale is not yet durable.

@@ -33,6 +33,8 @@ type page struct {
 	HarmfulIndexes []uint64 `json:"harmful_indexes,omitempty"`
 	// Marks has the other marks of the rows by their indexes.
 	Marks map[uint64][]string `json:"marks"`
+	// SearchGap is the part of Gap that concerns the matches of a search, and not their marks.
+	SearchGap string `json:"search_gap,omitempty"`
 	// ApprovalIndex, in a search for commits, is the first approval that matches the other filters.
 	ApprovalIndex *uint64 `json:"approval_index,omitempty"`
 }
@@ -176,10 +178,34 @@ func (s *Server) searchLog(ctx context.Context, request *http.Request) (any, err
 		}
 		var approvalErr error
 		if result.ApprovalIndex, approvalErr = audit.FindFirstApproval(ctx, s.cluster, query, *firstIndex); approvalErr != nil {
-			result.Gap = joinGaps(result.Gap, approvalErr.Error())
+			result.Gap, result.SearchGap = joinGaps(result.Gap, approvalErr.Error()), joinGaps(result.SearchGap, approvalErr.Error())
 		}
 	}
 	return result, err
+}
+
+// getRows returns the current rows and marks of the entries in the parameters "index", which are in log order.
+// The page polls it for open search results, because repeating the search can scan the whole log.
+func (s *Server) getRows(ctx context.Context, request *http.Request) (any, error) {
+	texts := request.URL.Query()["index"]
+	indexes := make([]uint64, len(texts))
+	for position, text := range texts {
+		var err error
+		if indexes[position], err = strconv.ParseUint(text, 10, 64); err != nil {
+			return nil, fmt.Errorf("%w: index is %.80q, expected an entry index", errInvalidRequest, text)
+		}
+	}
+	if len(indexes) > rowsPerPage || !slices.IsSorted(indexes) {
+		return nil, fmt.Errorf("%w: expected at most %d indexes in ascending order", errInvalidRequest, rowsPerPage)
+	}
+	if err := s.checkSearchAvailability(ctx); err != nil { // Cached marks must not pass for current ones.
+		return nil, err
+	}
+	decisions, err := s.cluster.WaitByIndexes(ctx, indexes)
+	if err != nil {
+		return nil, err
+	}
+	return s.fetchMarkedPage(ctx, 0, 0, decisions), nil
 }
 
 func (s *Server) fetchSearchPage(ctx context.Context, query *pb.SearchQuery, firstIndex uint64) (page, error) {
@@ -210,7 +236,7 @@ func (s *Server) fetchSearchPage(ctx context.Context, query *pb.SearchQuery, fir
 		return page{}, fmt.Errorf("%w: no entry matches, and %w", errInvalidRequest, err)
 	}
 	result := s.fetchMarkedPage(ctx, firstIndex, 0, matches)
-	result.Gap = joinGaps(gap, result.Gap)
+	result.Gap, result.SearchGap = joinGaps(gap, result.Gap), gap
 	return result, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -28,6 +29,8 @@ const (
 	markReleased   = "released"
 	markRestricted = "restricted"
 	markExpired    = "expired"
+	// markUnknown is for an authorization that can have a mark which could not be fetched.
+	markUnknown = "validity_unknown"
 )
 
 // markingOutcomes are those of the entries for which listMarks can return a mark.
@@ -71,6 +74,9 @@ func (s *Server) newMarkedPage(firstIndex, endIndex uint64, decisions []*verify.
 				created.Marks[decision.Index] = append(created.Marks[decision.Index], name)
 			}
 		}
+		if hasMark(mark{decision.Index, markUnknown}) && !hasMark(mark{decision.Index, markWithdrawn}) {
+			created.Marks[decision.Index] = append(created.Marks[decision.Index], markUnknown)
+		}
 		canPass := slices.Contains([]pb.Outcome{pb.Outcome_OUTCOME_COMMITTED, pb.Outcome_OUTCOME_RESOLVED_APPROVED, pb.Outcome_OUTCOME_ESCALATED}, decision.Outcome)
 		if canPass && state.FindRestriction(decision.GetProposal().GetChange()) != nil {
 			created.Marks[decision.Index] = append(created.Marks[decision.Index], markRestricted)
@@ -90,6 +96,11 @@ func (s *Server) fetchMarkedPage(ctx context.Context, firstIndex, endIndex uint6
 	}
 	marks, err := s.searchMarks(ctx, firstMarkedIndex, decisions[len(decisions)-1])
 	usabilityMarks, usabilityErr := s.fetchUsabilityMarks(ctx, decisions)
+	for _, decision := range decisions {
+		if err != nil && audit.IsAuthorization(decision) {
+			usabilityMarks = append(usabilityMarks, mark{decision.Index, markUnknown})
+		}
+	}
 	created := s.newMarkedPage(firstIndex, endIndex, decisions, slices.Concat(marks, usabilityMarks))
 	if err = cmp.Or(err, usabilityErr); err != nil {
 		created.Gap = fmt.Sprintf("Labels, withdrawals, expiries, redactions and releases of these entries may be missing: %v", err)

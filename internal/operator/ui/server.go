@@ -105,6 +105,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	mux.Handle("GET /api/entries/{selector}", s.newAPIHandler(s.getEntry))
 	mux.Handle("GET /api/entries/{selector}/rationales", s.newAPIHandler(s.getRationales))
 	mux.Handle("GET /api/search", s.newAPIHandler(s.searchLog))
+	mux.Handle("GET /api/rows", s.newAPIHandler(s.getRows))
 	mux.Handle("GET /api/calibration", s.newAPIHandler(s.getCalibration))
 	mux.Handle("GET /api/report", s.newAPIHandler(s.getReport))
 	server := &http.Server{Handler: s.restrictOrigin(mux), ReadTimeout: 10 * time.Second, IdleTimeout: time.Minute}

@@ -4,13 +4,17 @@ package ui
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -176,4 +180,66 @@ func TestBackRestoresTheScrollPositionAndATapKeepsUpdates(t *testing.T) {
 	}
 	b.waitForResponse(t, "/api/log", "Unreachable")
 	b.openView("#/report", "no validator answers")
+}
+
+func (b *browserFixture) saveScreenshot(name string) {
+	screenshot := require.Value(chromedp.Run(b.tabContext, chromedp.FullScreenshot(100)))
+	requireNoError(b.t, os.WriteFile(filepath.Join(b.t.ArtifactDir(), name+".png"), screenshot, 0o644))
+}
+
+// V6-9.
+func TestOpenSearchResultsShowLaterEventsOrAreMarkedAsOutdated(t *testing.T) {
+	t.Parallel()
+	b := startBrowserFixture(t)
+	b.submitEscalation("restricted")
+	b.submitEscalation("redacted")
+	b.openView("#/search?from=0", "#3")
+	b.submitAction(t, require.Value(b.getGovernance().DraftWithdrawal("", b.getEntry(0))))
+	b.submitAction(t, require.Value(b.getGovernance().DraftLabel("", b.getEntry(1), true)))
+	b.submitAction(t, require.Value(b.getGovernance().DraftRestriction("hold", "", "restricted", nil, time.Now())))
+	digest := require.Value(b.server.cluster.GetManifest(b.ctx, b.getEntry(3))).GetItems()[0].GetDigest()
+	b.submitAction(t, require.Value(b.getGovernance().DraftRedaction("secret", [][]byte{digest}, b.getEntry(3).Entry)))
+	for index, name := range map[uint64]string{0: markWithdrawn, 1: markHarmful, 2: markRestricted, 3: markRedacted} {
+		b.waitForBadge(index, name)
+	}
+	b.saveScreenshot("search")
+	for _, stopValidator := range b.stopValidators {
+		stopValidator()
+	}
+	b.waitForText("Outdated")
+}
+
+// U2.
+func TestLongCallerDisplacesNoColumn(t *testing.T) {
+	t.Parallel()
+	b := startBrowserFixture(t)
+	const caller = "github:repo:acme/payments-infra:ref:refs/heads/main:environment:production"
+	b.submitExample(t, "commit", func(request *client.Request) { request.Caller, request.IdempotencyKey = caller, "second" })
+	b.runSteps(chromedp.EmulateViewport(1280, 800))
+	b.waitUntil(fmt.Sprintf(`document.querySelector('.entries [title^=%q]')`, caller))
+	b.saveScreenshot("caller")
+	const isNarrow = `[document.querySelector(".card:has(.entries)"), ...document.querySelectorAll(".entries td:nth-child(4)")]
+		.some((element) => element.scrollWidth > element.clientWidth)`
+	if require.Value(chromedp.Run(b.tabContext, chromedp.Evaluate[bool](isNarrow))) {
+		t.Error("the table or a resource is cut off")
+	}
+}
+
+// U3.
+func TestEscalationWithoutVotesShowsItsEvidence(t *testing.T) {
+	t.Parallel()
+	b := startBrowserFixture(t)
+	b.submitExample(t, "escalate", func(request *client.Request) {
+		request.Change = &pb.Change{Action: "dns.update", Resource: "zone", Content: "{}"}
+		request.Bundle = require.Value(bundle.New([]bundle.Item{
+			{Name: "ticket.txt", Kind: "note", Content: []byte(markup + strings.Repeat(" text", maxItemExcerptBytes))},
+			{Name: "second.txt", Kind: "note", Content: []byte("second")},
+		}))
+	})
+	b.openView("#/entries/2", "--approve")
+	for _, text := range []string{"ticket.txt, not attested", markup, "Truncated", "second.txt"} {
+		b.waitForText(text)
+	}
+	b.waitUntil(`!document.querySelector(".grid, main img")`)
+	b.saveScreenshot("evidence")
 }

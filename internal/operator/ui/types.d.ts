@@ -10,6 +10,7 @@ interface Page {
   gap?: string;
   harmful_indexes?: number[];
   marks: Marks;
+  search_gap?: string;
   approval_index?: number;
 }
 
@@ -81,6 +82,7 @@ interface EntryDetail extends Summary {
   validators: ValidatorVote[];
   votes: LineageVotes[];
   citations: Citation[];
+  evidence?: EvidenceItem[];
   objections: { validator_count: number; cause: string; rationale?: string }[];
   resolution?: Summary;
   label?: Summary;
@@ -110,6 +112,14 @@ interface LineageVotes {
   rejecting: number;
   rejection_budget: number;
   minimum: number;
+}
+
+interface EvidenceItem {
+  name: string;
+  kind: string;
+  attestor?: string;
+  excerpt: string;
+  truncated?: boolean;
 }
 
 interface Citation {

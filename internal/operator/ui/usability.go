@@ -21,14 +21,15 @@ type datedUsability struct {
 	fetchedAt time.Time
 }
 
-// fetchUsabilityMarks returns the marks that no entry names: expiries, and withdrawals by a suspension, a revocation or a refusal. With an error, it returns a part.
+// fetchUsabilityMarks returns the marks that no entry names: expiries, and withdrawals by a suspension, a revocation or a refusal.
+// An authorization whose state is not known gets markUnknown, so that no list shows it as usable.
 func (s *Server) fetchUsabilityMarks(ctx context.Context, decisions []*verify.Decision) (marks []mark, err error) {
 	authorizations := slices.DeleteFunc(slices.Clone(decisions), func(decision *verify.Decision) bool { return !audit.IsAuthorization(decision) })
 	renewalErr := s.renewUsabilities(ctx, authorizations)
 	for _, authorization := range authorizations {
 		usability, _ := s.usabilities.Get(authorization.Index)
-		if time.Since(usability.fetchedAt) > maxUsabilityAge {
-			err = renewalErr
+		if !usability.IsFinal && time.Since(usability.fetchedAt) > maxUsabilityAge {
+			marks, err = append(marks, mark{authorization.Index, markUnknown}), renewalErr
 		}
 		if usability.IsExpired {
 			marks = append(marks, mark{authorization.Index, markExpired})
@@ -46,7 +47,7 @@ func (s *Server) renewUsabilities(ctx context.Context, authorizations []*verify.
 	outdated := slices.DeleteFunc(slices.Clone(authorizations), func(authorization *verify.Decision) bool {
 		usability, _ := s.usabilities.Get(authorization.Index)
 		fetchTimes[authorization.Index] = usability.fetchedAt
-		return now.Sub(usability.fetchedAt) < usabilityLifetime
+		return usability.IsFinal || now.Sub(usability.fetchedAt) < usabilityLifetime
 	})
 	if len(outdated) == 0 {
 		return nil

@@ -80,6 +80,15 @@ function renderCitations(citations) {
   return createCard("Cited evidence", ...elements);
 }
 
+/** @param {EvidenceItem[]} items */
+function renderUncitedEvidence(items) {
+  return createCard("Evidence that no vote cites", ...items.map((item, index) => createElement("details", { class: "citation item", ...index === 0 && { open: "" } },
+    createElement("summary", {}, createElement("b", {}, item.kind),
+      createElement("span", { class: "muted source" }, `${item.name}, ${item.attestor ? `with an attestation in the name of ${item.attestor}` : "not attested"}`)),
+    createElement("pre", {}, item.excerpt),
+    item.truncated && createNote("Truncated; declog evidence has the whole item."))));
+}
+
 /** @param {Summary} summary A later entry that concerns the one shown. */
 function renderReference(summary) {
   return createElement("p", { class: "reference" }, createBadge(summary.outcome), " in ", createEntryLink(summary.index), `: ${summary.reason}`);
@@ -149,6 +158,7 @@ export function renderEntry(entry, fetchRationales) {
         entry.claim && renderClaim(entry.claim),
         entry.objections.length > 0 && createCard("Objections", ...entry.objections.map(renderObjection)),
         entry.citations.length > 0 && renderCitations(entry.citations),
+        entry.evidence && renderUncitedEvidence(entry.evidence),
         entry.validators.length > 0 && renderRationales(fetchRationales),
         entry.change && createCard("Change", createElement("pre", {}, entry.content), createNote("ID ", createElement("code", {}, entry.proposal_id))))),
   ];

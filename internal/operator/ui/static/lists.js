@@ -11,6 +11,14 @@ function renderSubject(summary) {
   return createElement("span", { title: summary.reason }, createElement("span", { class: "muted" }, summary.change.action), " ", summary.change.resource);
 }
 
+/**
+ * Returns a text of any length that takes a bounded width, so that it displaces no other column.
+ * @param {string} name
+ */
+function renderName(name) {
+  return name && createElement("span", { class: "name", title: name }, name);
+}
+
 /** @param {{ escalation_reason?: string, lineages?: string[] }} escalation */
 function formatCause({ escalation_reason: reason = "", lineages }) {
   return formatEnum(reason) + (lineages ? `: ${lineages.join(", ")}` : "");
@@ -27,7 +35,8 @@ export function renderEntries(summaries, emptyText, harmfulIndexes = [], marks =
     createEntryLink(summary.index), formatTime(summary.time),
     createElement("span", { class: "badges", title: formatCause(summary) }, createBadge(summary.outcome),
       harmfulIndexes.includes(summary.index) && createBadge("labelled_harmful"), ...(marks[summary.index] ?? []).map(createBadge), summary.waived_lineage && createBadge("waived")),
-    renderSubject(summary), summary.domain, summary.caller ? `${summary.caller} via ${summary.client}` : summary.client, summary.total_weight > 0 && drawTally(summary),
+    renderSubject(summary), renderName(summary.domain), renderName(summary.caller ? `${summary.caller} via ${summary.client}` : summary.client),
+    summary.total_weight > 0 && drawTally(summary),
   ]);
   const headings = ["Entry", "Time (UTC)", "Outcome", "Change", "Domain", "Client", "Votes"];
   return createElement("section", { class: "card" }, rows.length > 0 ? createTable("entries", headings, rows) : createNote(emptyText));
@@ -71,7 +80,7 @@ export function renderEscalations({ groups, gap, rows, harmful_indexes: harmfulI
   }
   const groupRows = groups.map((group) => [
     createElement("a", { href: `#/escalations?group=${group.group}` }, `${formatNumber(group.indexes.length)} open`),
-    formatCause(group), group.domain, group.client, group.plan, formatTime(group.oldest_time),
+    renderName(formatCause(group)), renderName(group.domain), renderName(group.client), renderName(group.plan), formatTime(group.oldest_time),
   ]);
   return [
     gap && createNotice(gap),

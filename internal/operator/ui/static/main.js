@@ -56,11 +56,11 @@ function showView(...children) {
  * Shows a view and updates it until signal aborts.
  * An update waits while text is selected, or the pointer or the focus is in a view with links. The view is then marked as outdated.
  * @param {string} title empty if the content has its own.
- * @param {string} path
+ * @param {string | (() => Promise<unknown>)} source the path in the API, or a function that returns each response.
  * @param {(response: any) => import("./dom.js").Child[]} render
  * @param {AbortSignal} signal
  */
-async function followView(title, path, render, signal, intervalMs = POLL_INTERVAL_MS) {
+async function followView(title, source, render, signal, intervalMs = POLL_INTERVAL_MS, container = view) {
   const pauseInput = createElement("input", { type: "checkbox" });
   const updateButton = createElement("button", { id: "update", disabled: "" }, "Show updates");
   const content = createElement("div");
@@ -71,7 +71,7 @@ async function followView(title, path, render, signal, intervalMs = POLL_INTERVA
     content.classList.toggle("outdated", isOutdated);
   };
   markOutdated(false);
-  showView(createElement("div", { class: "heading" }, title !== "" && createElement("h1", {}, title), updateButton, createElement("label", {}, pauseInput, "Pause"), outdatedMark), content);
+  container.replaceChildren(createElement("div", { class: "heading" }, title !== "" && createElement("h1", {}, title), updateButton, createElement("label", {}, pauseInput, "Pause"), outdatedMark), content);
   let [shownText, latestText, latestResponse, hasFailed] = ["", "", undefined, false];
   const showLatest = () => {
     const isFirst = shownText === "";
@@ -86,9 +86,9 @@ async function followView(title, path, render, signal, intervalMs = POLL_INTERVA
   for (; !signal.aborted; await new Promise((resolve) => setTimeout(resolve, hasFailed ? Math.min(intervalMs, DETAIL_POLL_INTERVAL_MS) : intervalMs))) {
     const outdatedTimer = setTimeout(() => markOutdated(shownText !== ""), OUTDATED_TIMEOUT_MS);
     try {
-      [latestResponse, hasFailed] = [await fetchJSON(path, signal), false];
+      [latestResponse, hasFailed] = [await (typeof source === "string" ? fetchJSON(source, signal) : source()), false];
       // The checkpoint of an entry changes with each block, which is no update of that entry.
-      latestText = JSON.stringify(path.startsWith("entries/") ? { ...Object(latestResponse), log_size: 0 } : latestResponse);
+      latestText = JSON.stringify(typeof source === "string" && source.startsWith("entries/") ? { ...Object(latestResponse), log_size: 0 } : latestResponse);
       // After a tap, a touch screen keeps :hover.
       const isInUse = pauseInput.checked || content.matches(lastPointerType === "touch" ? ":focus-within:has(a)" : ":is(:hover, :focus-within):has(a)") || getSelection()?.isCollapsed === false;
       updateButton.disabled = latestText === shownText;
@@ -110,18 +110,36 @@ async function followView(title, path, render, signal, intervalMs = POLL_INTERVA
 }
 
 /**
- * Keeps the form if the search fails, so that the user can correct it.
+ * Searches once, and then updates the marks of the results. Keeps the form if the search fails, so that the user can correct it.
  * @param {URLSearchParams} parameters
  * @param {AbortSignal} signal
  */
 async function showSearch(parameters, signal) {
   const results = createElement("div", { id: "results" }, parameters.size > 0 && createNote("Searching and verifying…"));
   showView(createElement("h1", {}, "Search"), renderSearchForm(parameters), results);
-  if (parameters.size > 0) {
-    const children = await fetchJSON(`search?${parameters}`, signal).then((page) => renderSearchResults(page, parameters), (error) => [createNotice(error.message)]);
-    results.replaceChildren(createElement("div", {}, ...children));
-    restoreScrollPosition();
+  if (parameters.size === 0) {
+    return;
   }
+  const searchTime = new Date().toISOString();
+  /** @type {Page} */
+  let page;
+  try {
+    page = await fetchJSON(`search?${parameters}`, signal);
+  } catch (error) {
+    results.replaceChildren(createNotice(error instanceof Error && error.message));
+    return;
+  }
+  const rowsPath = `rows?${new URLSearchParams(page.rows.map(({ index }) => ["index", String(index)]))}`;
+  let requestCount = 0;
+  const fetchCurrentPage = async () => {
+    if (requestCount++ === 0 || page.rows.length === 0) {
+      return page;
+    }
+    /** @type {Page} */
+    const { rows, gap, harmful_indexes, marks } = await fetchJSON(rowsPath, signal);
+    return { ...page, rows, gap: [page.search_gap, gap].filter(Boolean).join("; ") || undefined, harmful_indexes, marks };
+  };
+  await followView("", fetchCurrentPage, (current) => renderSearchResults(current, parameters, searchTime), signal, DETAIL_POLL_INTERVAL_MS, results);
 }
 
 /** @param {AbortSignal} signal */

@@ -1,4 +1,4 @@
-import { createElement, createEntryLink, createNote, createNotice, createPageLink, formatEnum, openView } from "./dom.js";
+import { createElement, createEntryLink, createNote, createNotice, createPageLink, formatEnum, formatTime, openView } from "./dom.js";
 import { renderEntries } from "./lists.js";
 
 /** The text filters, each with its placeholder. */
@@ -30,9 +30,11 @@ export function renderSearchForm(parameters) {
 /**
  * @param {Page} page
  * @param {URLSearchParams} parameters
+ * @param {string} searchTime
  */
-export function renderSearchResults(page, parameters) {
+export function renderSearchResults(page, parameters, searchTime) {
   return [
+    createNote(`Matches as of ${formatTime(searchTime)} UTC. Their marks are kept current; search again for later entries.`),
     page.gap && createNotice(page.gap),
     page.approval_index !== undefined &&
       createNotice("Operators approved other matching changes, first in ", createEntryLink(page.approval_index), ". List them with the outcome resolved approved."),
