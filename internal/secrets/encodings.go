@@ -219,6 +219,19 @@ var textSteps = func() (steps [256]struct{ mask, increment uint8 }) {
 
 // hasText reports whether content has minTextLength consecutive printable characters. It skips zero bytes, for UTF-16.
 func hasText(content []byte) bool {
+	// Each text covers the bytes of a sample. Random data passes one sample in 50.
+	const sampleBytes, sampleInterval = 4, minTextLength - 4 + 1
+	for offset := sampleInterval - 1; offset+sampleBytes <= len(content); offset += sampleInterval {
+		b := (*[sampleBytes]byte)(content[offset:])
+		if textSteps[b[0]].mask&textSteps[b[1]].mask&textSteps[b[2]].mask&textSteps[b[3]].mask != 0 {
+			return searchText(content[offset-(sampleInterval-1):])
+		}
+	}
+	return false
+}
+
+// searchText is hasText without samples.
+func searchText(content []byte) bool {
 	var length uint8
 	for _, character := range content {
 		if length = length&textSteps[character].mask + textSteps[character].increment; length == minTextLength {

@@ -17,6 +17,9 @@ var colorSequence = regexp.MustCompile(`\x1b(?:\[[0-?]*[ -/]*[@-~]|\(B)`)
 // unescapeInPlace keeps those escapes, and changes line feeds.
 func decodeBinaryEscapes(text *indexedText, yield func(int, []byte) bool) {
 	for _, syntax := range []escapeSyntax{{'\\', utf8.RuneSelf - 1}, {'\\', unicode.MaxLatin1}, {'%', 0}} {
+		if bytes.IndexByte(text.bytes, syntax.marker) < 0 {
+			continue
+		}
 		offset := 0
 		for line := range bytes.Lines(text.bytes) {
 			if syntax.hasBinaryEscape(line) || syntax.maxByteRune == unicode.MaxLatin1 && hasLatin1Bytes(line) {

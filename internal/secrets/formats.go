@@ -202,11 +202,11 @@ func findRareOffset(magic string) int {
 }
 
 // magicPairs has two consecutive bytes of each magic number, as a little-endian index.
-var archiveFirstBytes, magicPairs = func() (*alphabet, *[1 << 16]bool) {
-	firstBytes, pairs := newAlphabet(""), new([1 << 16]bool)
+var archiveFirstBytes, magicPairs = func() (*alphabet, *[1 << 16]uint8) {
+	firstBytes, pairs := newAlphabet(""), new([1 << 16]uint8)
 	addMagic := func(magic string) {
 		firstBytes[magic[0]] = true
-		pairs[binary.LittleEndian.Uint16([]byte(magic[min(findRareOffset(magic), len(magic)-2):]))] = true
+		pairs[binary.LittleEndian.Uint16([]byte(magic[min(findRareOffset(magic), len(magic)-2):]))] = 1
 	}
 	for _, format := range compressionFormats {
 		for _, magic := range format.magics {
@@ -222,8 +222,14 @@ var archiveFirstBytes, magicPairs = func() (*alphabet, *[1 << 16]bool) {
 // mayHaveMagic replaces a search for each format in most texts and decoded digests.
 func mayHaveMagic(content []byte) bool {
 	pairs := magicPairs
-	for index := 1; index < len(content); index++ {
-		if pairs[uint16(content[index-1])|uint16(content[index])<<8] {
+	for ; len(content) >= 8; content = content[7:] {
+		w := binary.LittleEndian.Uint64(content)
+		if pairs[uint16(w)]|pairs[uint16(w>>8)]|pairs[uint16(w>>16)]|pairs[uint16(w>>24)]|pairs[uint16(w>>32)]|pairs[uint16(w>>40)]|pairs[w>>48] != 0 {
+			return true
+		}
+	}
+	for ; len(content) >= 2; content = content[1:] {
+		if pairs[binary.LittleEndian.Uint16(content)] != 0 {
 			return true
 		}
 	}
@@ -231,8 +237,10 @@ func mayHaveMagic(content []byte) bool {
 }
 
 func hasArchivePrefix(content []byte) bool {
-	return len(content) > 0 && archiveFirstBytes[content[0]] && (hasUnsupportedPrefix(content) ||
-		slices.ContainsFunc(compressionFormats, func(format compressionFormat) bool { return hasAnyPrefix(content, format.magics...) }))
+	const maxMagicBytes = 16
+	return len(content) > 0 && archiveFirstBytes[content[0]] && mayHaveMagic(content[:min(len(content), maxMagicBytes)]) &&
+		(hasUnsupportedPrefix(content) ||
+			slices.ContainsFunc(compressionFormats, func(format compressionFormat) bool { return hasAnyPrefix(content, format.magics...) }))
 }
 
 // zlibReaders holds readers of 40 KB. One digest in 70 contains a magic number of zlib.

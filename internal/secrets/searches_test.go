@@ -82,3 +82,35 @@ func FuzzSearchesMatchTheNaiveOnes(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text []byte) { compareSearches(t, text) })
 }
+
+func TestSamplesMissNoText(t *testing.T) {
+	for prefixLength := range 3 * minTextLength {
+		for suffixLength := range 4 {
+			for _, text := range []string{strings.Repeat("a", minTextLength), strings.Repeat("a\x00", minTextLength), strings.Repeat("a", minTextLength-1)} {
+				content := []byte(strings.Repeat("\xff", prefixLength) + text + strings.Repeat("\xff", suffixLength))
+				if expected := strings.Count(text, "a") == minTextLength; hasText(content) != expected {
+					t.Errorf("hasText(%q) is %t", content, !expected)
+				}
+			}
+		}
+	}
+}
+
+func TestEachMagicNumberIsFoundAtAnyOffset(t *testing.T) {
+	var magics []string
+	for _, format := range compressionFormats {
+		magics = append(magics, format.magics...)
+	}
+	for _, format := range refusedFormats {
+		if magics = append(magics, format.magic); format.isHeader == nil && !hasArchivePrefix([]byte(format.magic+"a long remainder")) {
+			t.Errorf("%q is no prefix of an archive", format.magic)
+		}
+	}
+	for _, magic := range magics {
+		for padding := range 20 * 10 {
+			if content := strings.Repeat("a", padding/10) + magic + strings.Repeat("a", padding%10); !mayHaveMagic([]byte(content)) {
+				t.Fatalf("the magic number in %q is not found", content)
+			}
+		}
+	}
+}
