@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -89,7 +88,7 @@ func newPool(verifier *verify.Verifier, key signing.PrivateKey, addresses []stri
 	}
 	created := &pool{
 		key: key, verifier: verifier, pin: genesis.NewMemoryPin(), logID: verifier.GetLatestEpoch().ID.String(), configured: slices.Clone(addresses),
-		probe: addressProbe{addresses: map[serverKey]string{}}, dialer: newRacingDialer(), budget: newRetryBudget(), calls: newCallRegistry(), scanSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1)),
+		probe: addressProbe{addresses: map[serverKey]string{}}, dialer: newRacingDialer(), budget: newRetryBudget(), calls: newCallRegistry(), scanSlots: make(chan struct{}, countScanSlots()),
 	}
 	return created, created.updateEndpoints()
 }

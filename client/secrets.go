@@ -48,7 +48,14 @@ func (c *Client) CheckSecrets(ctx context.Context, request Request) error {
 // maxScansPerIngress makes the scans of a burst alternate between its ingresses, so that all of them work from its start.
 const maxScansPerIngress = 4
 
-// scanInTurn leaves a CPU to the uploads and handshakes of a burst, which would otherwise follow all of its scans. ingress may be nil.
+// countScanSlots leaves a CPU to the uploads and handshakes of a burst, which would otherwise follow all of its scans.
+// Those take less than half of its CPU time, so one of only two CPUs would idle.
+func countScanSlots() int {
+	cpuCount := runtime.GOMAXPROCS(0)
+	return max(cpuCount-1, min(cpuCount, 2))
+}
+
+// scanInTurn waits for a slot of ingress and one of the pool. ingress may be nil.
 func (p *pool) scanInTurn(ctx context.Context, request Request, ingress *endpoint) error {
 	if ingress == nil || request.Bundle.GetSize() > smallUploadBytes {
 		return request.scanForSecrets(ctx)
