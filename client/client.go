@@ -144,6 +144,15 @@ func (c *Client) GetStatus(ctx context.Context, endpointIndex int) (*pb.GetStatu
 	return c.fetchStatus(ctx, target)
 }
 
+// GetProtocolVersion returns the protocol version of the endpoint's latest answer to GetStatus, or 0. It makes no call.
+func (c *Client) GetProtocolVersion(endpointIndex int) uint32 {
+	target, err := c.pool.getEndpoint(endpointIndex)
+	if err != nil {
+		return 0
+	}
+	return target.protocolVersion.Load()
+}
+
 func (c *Client) fetchStatus(ctx context.Context, target *endpoint) (*pb.GetStatusResponse, error) {
 	ctx, tracked := trackResponder(ctx)
 	status, err := target.getService().GetStatus(ctx, &pb.GetStatusRequest{})
@@ -157,6 +166,7 @@ func (c *Client) fetchStatus(ctx context.Context, target *endpoint) (*pb.GetStat
 		}
 		return nil, describeFailure(target, newVerificationError("the status names validator %q, but the server has the key of %q", status.GetValidator(), name))
 	}
+	target.protocolVersion.Store(tracked.protocolVersion.Load())
 	return status, nil
 }
 

@@ -131,7 +131,7 @@ func (s Survey) checkVerification(current, next *genesis.Log, incomplete validat
 	if len(Survey{Epoch: next}.ListDepartures()) == 0 {
 		return nil // No object store is given up, and a key rotation must not wait.
 	}
-	return s.checkObjectStores(current, next, incomplete.Union(verifying))
+	return s.checkObjectStores(current, next, incomplete)
 }
 
 // countConversionRecords counts the validators whose ledger tracks conversions, and has that of the named validator.

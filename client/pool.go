@@ -28,6 +28,8 @@ type endpoint struct {
 	lookupSlots chan struct{}
 	// scanSlots holds one element per submission for this ingress that holds or awaits one of the pool's.
 	scanSlots chan struct{}
+	// protocolVersion is that of the latest status.
+	protocolVersion atomic.Uint32
 
 	// pool.mutex guards the remaining fields.
 	breaker

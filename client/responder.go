@@ -29,6 +29,8 @@ type responder struct {
 	sentBytes, receivedBytes atomic.Int64
 	// clockMs is the value of rpc.ClockHeader in the latest response, or 0.
 	clockMs atomic.Int64
+	// protocolVersion is the value of rpc.ProtocolVersionHeader in the latest response, or 0.
+	protocolVersion atomic.Uint32
 	// phase is nil until an upload begins.
 	phase atomic.Pointer[phase]
 }
@@ -105,6 +107,9 @@ func (t poolTransport) RoundTrip(request *http.Request) (*http.Response, error) 
 		response.Body = countingBody{response.Body, &tracked.receivedBytes}
 		clockMs, _ := strconv.ParseUint(response.Header.Get(rpc.ClockHeader), 10, 62) // time.UnixMilli accepts every such value.
 		tracked.clockMs.Store(int64(clockMs))
+		// An absent header gives 0.
+		protocolVersion, _ := strconv.ParseUint(response.Header.Get(rpc.ProtocolVersionHeader), 10, 32)
+		tracked.protocolVersion.Store(uint32(protocolVersion))
 	}
 	return response, nil
 }

@@ -24,10 +24,15 @@ type handshaker struct {
 	clientConfigs [][laneCount]*tls.Config
 }
 
+func formatProtocol(version int, logID signing.Digest, epoch uint64, lane runloop.Lane) string {
+	return fmt.Sprintf("declog/%d/%s/%d/%s", version, logID, epoch, laneNames[lane])
+}
+
 func newHandshaker(config Config) (*handshaker, error) {
 	h := &handshaker{config: config, clientConfigs: make([][laneCount]*tls.Config, len(config.Peers))}
-	for _, laneName := range laneNames {
-		h.protocols = append(h.protocols, fmt.Sprintf("declog/%d/%s/%d/%s", signing.ProtocolVersion, config.Scope.LogID, config.Scope.Epoch, laneName))
+	for lane := range laneCount {
+		protocol := formatProtocol(signing.ProtocolVersion, config.Scope.LogID, config.Scope.Epoch, lane)
+		h.protocols = append(h.protocols, protocol)
 	}
 	serverConfig, err := identity.NewServerConfig(config.Key, func(publicKey []byte) error {
 		if h.findDialingPeer(publicKey) < 0 {

@@ -83,6 +83,8 @@ type Config struct {
 	Escalations *escalations.Index
 	// GetSecondHistory, which may be nil, returns the field of the status.
 	GetSecondHistory func() string
+	// DescribeVersionMismatch, which may be nil, returns "" unless peers have another protocol version.
+	DescribeVersionMismatch func() string
 	// ListFailingDomains may be nil.
 	ListFailingDomains func(now time.Time) []*pb.FailingDomain
 	// HasRecovered, which may be nil, removes a lineage from the blocking ones in the status.

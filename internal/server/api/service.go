@@ -138,6 +138,11 @@ func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 	if _, _, err := getView(s.config); err != nil && status.GetUnreadyCause() == "" && !status.GetReady() {
 		status.UnreadyCause = err.Error()
 	}
+	if !status.GetReady() && s.config.DescribeVersionMismatch != nil {
+		if mismatch := s.config.DescribeVersionMismatch(); mismatch != "" {
+			status.UnreadyCause = mismatch + "; " + status.GetUnreadyCause()
+		}
+	}
 	proto.Merge(status, &pb.GetStatusResponse{Usage: s.config.GetUsage()})
 	if bounds, err := getLogBounds(s.config); err == nil {
 		status.Escalations = s.config.Escalations.GetStatus(bounds)

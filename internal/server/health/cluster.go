@@ -19,6 +19,7 @@ type Source interface {
 	GetLatestEpoch() *genesis.Log
 	GetEndpoints() []string
 	GetStatus(ctx context.Context, endpointIndex int) (*pb.GetStatusResponse, error)
+	GetProtocolVersion(endpointIndex int) uint32
 	GetReportedGovernance(ctx context.Context) (governance.State, error)
 }
 
@@ -27,6 +28,8 @@ type Endpoint struct {
 	Address string
 	Status  *pb.GetStatusResponse
 	Err     error
+	// ProtocolVersion is 0 if it is unknown.
+	ProtocolVersion uint32
 }
 
 // Cluster is the health of a log as a client sees it.
@@ -84,6 +87,7 @@ func CollectCluster(ctx context.Context, source Source, timeout time.Duration) *
 	}
 	c.Governance, c.Report = state, Assess(state, c.Reference, answers...)
 	c.Report.Domains = selectMedianDomains(state, answers)
+	c.replaceUnreadySteps()
 	return c
 }
 
@@ -93,7 +97,10 @@ func collectEndpoints(ctx context.Context, source Source, timeout time.Duration)
 	addresses := source.GetEndpoints()
 	endpoints := make([]Endpoint, len(addresses))
 	for index, result := range survey.CollectResults(ctx, len(addresses), survey.MinGracePeriod, source.GetStatus) {
-		endpoints[index] = Endpoint{addresses[index], result.Value, result.Err}
+		endpoints[index] = Endpoint{Address: addresses[index], Status: result.Value, Err: result.Err}
+		if result.Err == nil {
+			endpoints[index].ProtocolVersion = source.GetProtocolVersion(index)
+		}
 	}
 	return endpoints
 }
@@ -148,9 +155,10 @@ func (c *Cluster) ListProblems() []string {
 	// A client's configuration can omit validators, which may then be ready.
 	unlistedCount := max(c.Log.Committee.GetSize()-len(c.Endpoints), 0)
 	if quorumSize := c.Log.Committee.GetQuorumSize(); c.ReadyCount == 0 {
-		problems = append(problems, "no validator is ready; next step: "+quorumStep)
+		problems = append(problems, "no validator is ready; "+c.describeQuorumStep())
 	} else if c.ReadyCount+unlistedCount < quorumSize {
-		problems = append(problems, fmt.Sprintf("%d validators are reachable and ready, and ordering needs %d; next step: %s", c.ReadyCount, quorumSize, quorumStep))
+		problems = append(problems, fmt.Sprintf("%d validators are reachable and ready, and ordering needs %d; %s",
+			c.ReadyCount, quorumSize, c.describeQuorumStep()))
 	}
 	if c.Report == nil {
 		return append(problems, fmt.Sprintf("the state of the domains is unknown: %v", c.Err))
@@ -170,7 +178,7 @@ func (c *Cluster) ListProblems() []string {
 // ListWarnings returns what weakens the guarantees of the commits that do occur.
 func (c *Cluster) ListWarnings() []string {
 	warnings := append([]string{}, slices.Concat(c.listLossWarnings(), c.listSharedStoreWarnings(),
-		c.listZoneWarnings(), c.listJudgeWarnings())...)
+		c.listVersionWarnings(), c.listZoneWarnings(), c.listJudgeWarnings())...)
 	addWarning := func(format string, arguments ...any) { warnings = append(warnings, fmt.Sprintf(format, arguments...)) }
 	if reportCount, description := c.describeSecondHistory(); reportCount > 0 && reportCount <= c.Log.ByzantineCount {
 		warnings = append(warnings, description)

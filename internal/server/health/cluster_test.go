@@ -29,6 +29,8 @@ func (m mockSource) GetLatestEpoch() *genesis.Log { return m.log }
 
 func (m mockSource) GetEndpoints() []string { return make([]string, len(m.log.Validators)) }
 
+func (m mockSource) GetProtocolVersion(int) uint32 { return 0 }
+
 func (m mockSource) GetReportedGovernance(context.Context) (governance.State, error) {
 	return governance.State{Log: m.log}, nil
 }

@@ -127,7 +127,7 @@ func (a assessor) isWaived(domain *genesis.Domain, lineage string) bool {
 func (a assessor) selectState(domain Domain, source *genesis.Domain) (state, cause, nextStep string) {
 	switch rule := source.Rule; {
 	case a.status.GetUnreadyCause() != "":
-		return DomainUnavailable, a.status.GetUnreadyCause(), quorumStep + ", and look for `replica stopped` in their logs"
+		return DomainUnavailable, a.status.GetUnreadyCause(), unreadyStep
 	case a.state.Log.NeedsUpgrade():
 		return DomainUpgradePending, "operators have yet to sign the upgrade of the protocol", "sign `declog governance draft --upgrade`"
 	case a.state.FindSuspension(domain.Name) != nil:

@@ -14,6 +14,7 @@ const (
 	maxListedNames = 4
 	calibrateStep  = "run `declog judge collect`, and sign `declog governance draft --votes`"
 	quorumStep     = "start the stopped validators, or restore the network between them"
+	unreadyStep    = quorumStep + ", and look for `replica stopped` in their logs"
 )
 
 // describeValidators names whole zones, then whole lineages, then the first of the other validators.

@@ -56,6 +56,7 @@ type ValidatorStatus struct {
 	StoredBytes            uint64        `json:"stored_bytes"`
 	MaxRSSBytes            uint64        `json:"max_rss_bytes"`
 	Archive                ArchiveStatus `json:"archive"`
+	ProtocolVersion        uint32        `json:"protocol_version,omitempty"`
 	// Unusable means that a quorum reports the validator as unreachable, or its judge as failed.
 	Unusable bool `json:"unusable"`
 	// JudgeFault is the validator's own account of why its judge assesses no case.
@@ -121,7 +122,9 @@ func Summarize(cluster *Cluster) Summary {
 	for _, endpoint := range cluster.Endpoints {
 		status := endpoint.Status
 		validator := ValidatorStatus{
-			Endpoint: endpoint.Address, Version: status.GetVersion(), Name: status.GetValidator(), Ready: status.GetReady(),
+			ProtocolVersion: endpoint.ProtocolVersion,
+			Endpoint:        endpoint.Address, Version: status.GetVersion(), Name: status.GetValidator(),
+			Ready:           status.GetReady(),
 			HistoryComplete: status.GetHistoryComplete() && len(status.GetArchive().GetLostEntries()) == 0,
 			Term:            status.GetTerm(), Leader: status.GetLeader(), Height: status.GetHeight(), LogSize: status.GetLogSize(),
 			LedgerTimeMs: status.GetLedgerTimeMs(), PendingProposals: status.GetPendingProposals(),

@@ -89,3 +89,10 @@ func (n *node) listDomains() []*genesis.Domain {
 	}
 	return n.log.ListDomains()
 }
+
+func (n *node) describeVersionMismatch() string {
+	if monitor := n.peerVersions.Load(); monitor != nil {
+		return monitor.DescribeMismatch()
+	}
+	return ""
+}

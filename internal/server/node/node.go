@@ -91,6 +91,8 @@ type node struct {
 	// backend is nil while storage is down.
 	backend       atomic.Pointer[api.Backend]
 	peerSentBytes atomic.Uint64
+	// peerVersions is that of the latest session, or nil.
+	peerVersions atomic.Pointer[transport.VersionMonitor]
 }
 
 // Run runs a validator until ctx ends, then drains it and returns nil. The data directory is on fileSystem.
@@ -257,6 +259,7 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 		GetBackend:  n.backend.Load, CheckStorage: n.checkWatermarkDisk, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
 		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, Escalations: n.escalations,
 		JudgeUsage: n.judgeUsage, Shadow: n.shadow, GetSecondHistory: func() string { return n.forks.getDescription() },
+		DescribeVersionMismatch: n.describeVersionMismatch,
 		HasRecovered: func(now time.Time, lineage string) bool {
 			return n.recoveries.HasRecovered(now, lineage, n.listDomains())
 		},

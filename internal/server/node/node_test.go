@@ -24,6 +24,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/node"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // testTimeout starts after createDeployment, whose calibration takes seconds of CPU time.
@@ -86,6 +87,9 @@ func TestFullDisksAcknowledgeNothingAndServiceResumesWithSpace(t *testing.T) {
 	waitForStatus(ctx, t, c, 0, func(status *pb.GetStatusResponse) bool { return !status.GetReady() })
 	fullDisk.Off()
 
+	if version := c.GetProtocolVersion(0); version != signing.ProtocolVersion {
+		t.Errorf("GetProtocolVersion returned %d, expected %d", version, signing.ProtocolVersion)
+	}
 	request, err := client.ReadProposalFile(deployment.GetExamplePath("commit"))
 	require.NoError(t, err)
 	first, err := c.Submit(ctx, request)
