@@ -6,8 +6,16 @@ func init() {
 	mutants = append(mutants, []mutant{
 		{
 			"an eviction needs a full read of each object",
-			[]patch{{repairDirectory + "confirmer.go", "r.matches.expiresAt[number]", "r.matches.expiresAt[number]+time.Hour"}},
-			"./internal/store/archive", "TestCorruptRowsPreventTheEvictionOfTheLastCopies", "with one intact object",
+			[]patch{
+				{
+					repairDirectory + "confirmer.go",
+					"r.matches.expiresAt[number]",
+					"r.matches.expiresAt[number]+time.Hour",
+				},
+			},
+			"./internal/store/archive",
+			"TestCorruptRowsPreventTheEvictionOfTheLastCopies",
+			"with one intact object",
 		},
 		{
 			"a failed read makes the holders verify their objects",
