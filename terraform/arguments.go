@@ -171,5 +171,6 @@ func (p *Plan) isConfigured(address, name string) bool {
 	paths, _ := p.findArgumentPaths(address)
 	configured := p.findConfiguration(address)
 	return configured != nil && configured.Expressions[name] != nil ||
-		slices.ContainsFunc(slices.Concat(paths.expressions, paths.dynamicBlocks), func(path string) bool { return hasPathPrefix(path, name) })
+		slices.ContainsFunc(slices.Concat(paths.expressions, paths.dynamicBlocks),
+			func(path string) bool { return hasPathPrefix(path, name) })
 }

@@ -110,7 +110,8 @@ func (m *resourceMapper) listCandidateNames(hidesSensitiveValues bool) []string 
 func (m *resourceMapper) listAddressNames(r *resourceChange, hidesSensitiveValues bool) []string {
 	names := []string{addressPrefix + shortenText(r.Address)}
 	if previous := r.PreviousAddress; previous != "" {
-		if block, _, _ := strings.Cut(previous, "["); hidesSensitiveValues && m.checkCopies("", listInstanceKeys(previous)) != nil {
+		if block, _, _ := strings.Cut(previous, "["); hidesSensitiveValues &&
+			m.checkCopies("", listInstanceKeys(previous)) != nil {
 			previous = block + "[*"
 		}
 		names = append(names, addressPrefix+shortenText(previous))

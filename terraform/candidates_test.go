@@ -62,9 +62,11 @@ func TestWriteIsBlockedIfAnyCandidateMarksItsValue(t *testing.T) {
 	source, resources := formatDeferredRules("first", "second")
 	for index := range resources {
 		marked := slices.Clone(resources)
-		marked[index] = strings.Replace(marked[index], unknownGroup, unknownGroup+`,"after_sensitive":{"description":true}`, 1)
+		marked[index] = strings.Replace(marked[index], unknownGroup,
+			unknownGroup+`,"after_sensitive":{"description":true}`, 1)
 		application := createApplication(t, source, marked...)
-		require.Value(application.BeginWrite(newRuleWrite("sg-1"))).Finish(parseObject(`"description":"contract"`), true)
+		require.Value(application.BeginWrite(newRuleWrite("sg-1"))).Finish(parseObject(`"description":"contract"`),
+			true)
 		checkBlockedWrite(t, application, newRuleWrite("sg-contract"), "contains a value of")
 	}
 }

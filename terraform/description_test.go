@@ -34,7 +34,8 @@ func TestGrantCommitsOnlyWithABoundAccount(t *testing.T) {
 		{localRole + "," + allowedAccount, "", true},
 		{`"assume_role":[{"role_arn":{"references":["var.role"]}}]`, "", false},
 	} {
-		plan := permitAll(require.Value(terraform.ParsePlan(completePlan(addMembers(formatPlan("aws_iam_role_policy", `"actions":["create"],"after":`+formatRolePolicy(readGrant)),
+		plan := permitAll(require.Value(terraform.ParsePlan(completePlan(addMembers(formatPlan("aws_iam_role_policy",
+			`"actions":["create"],"after":`+formatRolePolicy(readGrant)),
 			`"variables":{"role":{"value":"arn:aws:iam::111122223333:role/a"}},"configuration":{"provider_config":{"aws":{"name":"aws","expressions":{`+test.expressions+`}}}}`)))))
 		plan.IsRefreshed = true
 		plan.Account = test.account

@@ -93,7 +93,8 @@ func suggestBooleans(section disclosure.Section, address, attribute string) (lin
 		return nil
 	}
 	for _, value := range []string{"false", "true"} {
-		lines = append(lines, disclosure.Line{Address: address, Item: disclosure.Item{Attribute: attribute, Value: value}})
+		lines = append(lines, disclosure.Line{Address: address,
+			Item: disclosure.Item{Attribute: attribute, Value: value}})
 	}
 	return lines
 }

@@ -55,7 +55,8 @@ func checkEachLineIsNeeded(t *testing.T, plan *terraform.Plan) (lines []disclosu
 	return lines
 }
 
-// checkTextNeedsALine requires that the plan passes with its printed lines, and logs nothing without those that have text.
+// checkTextNeedsALine requires that the plan passes with its printed lines, and logs nothing without those that have
+// text.
 func checkTextNeedsALine(t *testing.T, plan *terraform.Plan, text string) {
 	t.Helper()
 	lines := checkEachLineIsNeeded(t, plan)
@@ -83,7 +84,8 @@ func TestPlanWithoutADisclosureFileLogsNothing(t *testing.T) {
 	plan := parsePlan(formatCreation("aws_sns_topic", `"name":"alerts"`, ""))
 	plan.Disclosure = nil
 	directory := t.TempDir()
-	if workspace, err := terraform.CreateWorkspace(directory, plan); workspace != nil || getMissingLines(t, err) == nil {
+	if workspace, err := terraform.CreateWorkspace(directory, plan); workspace != nil ||
+		getMissingLines(t, err) == nil {
 		t.Errorf("CreateWorkspace returns %v and the error %v, expected missing lines", workspace, err)
 	}
 	plan.AllowsAnyAge = true // A result has nothing from the plan, and must be recorded.
@@ -107,34 +109,54 @@ func TestTextFromAnUnmarkedSecretIsNotLoggedWithoutItsLine(t *testing.T) {
 		"L17: deleted data store":                      {formatChange(groupType, "delete", store, ""), "pool-two"},
 		"L17: replaced data store": {formatChange(groupType, "delete,create", store, `"name_prefix":"a"`,
 			`"after_unknown":{"name":true,"id":true,"arn":true}`), "pool-two"},
-		"L17: removed rule":       {formatChange(ruleType, "delete", rule, ""), "10.217."},
-		"L17: replaced rule":      {formatChange(ruleType, "update", rule, formatIngress("10.1.0.0/16", 22, 22)), "10.217."},
-		"L17: old principal":      {formatChange("aws_iam_role_policy", "delete", strings.Replace(grant, `"ci"`, `"pool-two"`, 1), ""), "pool-two"},
-		"L17: old instance key":   {strings.Replace(formatChange("aws_sns_topic", "delete", `"name":"t"`, ""), `.a"`, `.a[\"pool-two\"]"`, 1), "pool-two"},
-		"L17: previous address":   {strings.Replace(formatUpdate("aws_sns_topic", `"name":"t"`, `"name":"u"`), `"address"`, `"previous_address":"aws_sns_topic.b[\"pool-two\"]","address"`, 1), "pool-two"},
-		"V5-181: imported ID":     {formatChange("aws_instance", "update", `"id":"pool-two"`, `"id":"pool-two","ami":"a"`, `"importing":{"id":"pool-two"}`), "pool-two"},
-		"V5-204: kept name":       {formatUpdate(groupType, store, store+`,"retention_in_days":30`), "pool-two"},
-		"V5-204: kept role":       {formatUpdate("aws_iam_role", store, store+`,"inline_policy":[{"name":"a",`+formatPolicy(readGrant)+`}]`), "role/pool-two"},
-		"V5-453: template":        {topic, "pool-two"},
-		"V5-301, V5-451: index":   {addSensitiveVariable(topic, "tenant-bravo"), "pool-two"},
-		"Y5, CB7: encoded copy":   {addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"Y29udHJhY3Q"`, ""), "contract"), "Y29udHJhY3Q"},
-		"Y5: cut copy":            {addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"contr"`, ""), "contract"), "contr"},
-		"Y5: short copy":          {addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"a-x7"`, ""), "x7"), "x7"},
-		"derived boolean":         {formatCreation("aws_sns_topic", `"fifo_topic":false`, ""), "fifo_topic"},
-		"derived module key":      {strings.Replace(topic, `"aws_sns_topic.a"`, `"module.m[\"3f2a\"].aws_sns_topic.a"`, 1), "3f2a"},
-		"derived condition key":   {formatCreation("aws_iam_policy", formatPolicy(`{"Condition":{"Null":{"saml:pool-two":true}}}`), ""), "pool-two"},
-		"derived nested block":    {formatCreation("aws_lb_listener_rule", `"action":[{"type":"forward"}]`, ""), "forward"},
-		"derived ID":              {setProvider(formatChange("local_file", "delete", `"content":"contract","id":"Y29udHJhY3Q"`, "", `"before_sensitive":{"content":true}`), "hashicorp/local"), "Y29udHJhY3Q"},
-		"V5-422: unlisted in ARN": {formatUpdate("aws_ecs_task_definition", `"arn":"arn:aws:ecs:r:1:task-definition/pool-two:1"`, `"tags":{"a":"b"}`), "pool-two"},
-		"V5-422: Kubernetes name": {setProvider(formatCreation("kubernetes_config_map", `"metadata":[{"name":"pool-two"}]`, ""), "hashicorp/kubernetes"), "pool-two"},
+		"L17: removed rule": {formatChange(ruleType, "delete", rule, ""), "10.217."},
+		"L17: replaced rule": {formatChange(ruleType, "update", rule, formatIngress("10.1.0.0/16", 22, 22)),
+			"10.217."},
+		"L17: old principal": {formatChange("aws_iam_role_policy", "delete",
+			strings.Replace(grant, `"ci"`, `"pool-two"`, 1), ""), "pool-two"},
+		"L17: old instance key": {strings.Replace(formatChange("aws_sns_topic", "delete", `"name":"t"`, ""), `.a"`,
+			`.a[\"pool-two\"]"`, 1), "pool-two"},
+		"L17: previous address": {strings.Replace(formatUpdate("aws_sns_topic", `"name":"t"`, `"name":"u"`),
+			`"address"`, `"previous_address":"aws_sns_topic.b[\"pool-two\"]","address"`, 1), "pool-two"},
+		"V5-181: imported ID": {formatChange("aws_instance", "update", `"id":"pool-two"`,
+			`"id":"pool-two","ami":"a"`, `"importing":{"id":"pool-two"}`), "pool-two"},
+		"V5-204: kept name": {formatUpdate(groupType, store, store+`,"retention_in_days":30`), "pool-two"},
+		"V5-204: kept role": {formatUpdate("aws_iam_role", store,
+			store+`,"inline_policy":[{"name":"a",`+formatPolicy(readGrant)+`}]`), "role/pool-two"},
+		"V5-453: template":      {topic, "pool-two"},
+		"V5-301, V5-451: index": {addSensitiveVariable(topic, "tenant-bravo"), "pool-two"},
+		"Y5, CB7: encoded copy": {addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"Y29udHJhY3Q"`, ""),
+			"contract"), "Y29udHJhY3Q"},
+		"Y5: cut copy": {addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"contr"`, ""),
+			"contract"), "contr"},
+		"Y5: short copy": {addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"a-x7"`, ""), "x7"),
+			"x7"},
+		"derived boolean": {formatCreation("aws_sns_topic", `"fifo_topic":false`, ""), "fifo_topic"},
+		"derived module key": {strings.Replace(topic, `"aws_sns_topic.a"`, `"module.m[\"3f2a\"].aws_sns_topic.a"`,
+			1), "3f2a"},
+		"derived condition key": {formatCreation("aws_iam_policy",
+			formatPolicy(`{"Condition":{"Null":{"saml:pool-two":true}}}`), ""), "pool-two"},
+		"derived nested block": {formatCreation("aws_lb_listener_rule", `"action":[{"type":"forward"}]`, ""),
+			"forward"},
+		"derived ID": {setProvider(formatChange("local_file", "delete",
+			`"content":"contract","id":"Y29udHJhY3Q"`, "", `"before_sensitive":{"content":true}`), "hashicorp/local"), "Y29udHJhY3Q"},
+		"V5-422: unlisted in ARN": {formatUpdate("aws_ecs_task_definition",
+			`"arn":"arn:aws:ecs:r:1:task-definition/pool-two:1"`, `"tags":{"a":"b"}`), "pool-two"},
+		"V5-422: Kubernetes name": {setProvider(formatCreation("kubernetes_config_map",
+			`"metadata":[{"name":"pool-two"}]`, ""), "hashicorp/kubernetes"), "pool-two"},
 		"V5-422: region":          {formatCreation("aws_sns_topic", `"region":"ap-south-1"`, ""), "ap-south-1"},
 		"V5-422, V5-450: account": {topic, otherAccount},
 		"V5-454: count":           {strings.Replace(topic, `"aws_sns_topic.a"`, `"aws_sns_topic.a[0]"`, 1), "a[0]"},
-		"V5-454: null argument":   {formatCreation("aws_sns_topic", `"name":"a","kms_key_id":null`, ""), "unset new.kms_key_id"},
-		"V5-454: null in a block": {formatCreation("aws_lb_listener_rule", `"action":[{"type":"a","order":null}]`, ""), "unset new.action.order"},
-		"V5-454: set argument":    {formatCreation("aws_sns_topic", `"display_name":"a"`, ""), "digest new.display_name"},
-		"asserted restriction":    {formatCreation("aws_sns_topic", `"tags":{"Status":"legal hold"}`, ""), "legal hold"},
-		"value in the evidence":   {formatCreation("aws_sns_topic", `"name":"pool-two`+strings.Repeat(" a", 4096)+`"`, ""), "new.name"},
+		"V5-454: null argument": {formatCreation("aws_sns_topic", `"name":"a","kms_key_id":null`, ""),
+			"unset new.kms_key_id"},
+		"V5-454: null in a block": {formatCreation("aws_lb_listener_rule", `"action":[{"type":"a","order":null}]`, ""),
+			"unset new.action.order"},
+		"V5-454: set argument": {formatCreation("aws_sns_topic", `"display_name":"a"`, ""),
+			"digest new.display_name"},
+		"asserted restriction": {formatCreation("aws_sns_topic", `"tags":{"Status":"legal hold"}`, ""),
+			"legal hold"},
+		"value in the evidence": {formatCreation("aws_sns_topic", `"name":"pool-two`+strings.Repeat(" a", 4096)+`"`,
+			""), "new.name"},
 	} {
 		t.Run(name, func(t *testing.T) { checkTextNeedsALine(t, readSavedPlan(t, test.plan, ""), test.text) })
 	}
@@ -154,10 +176,12 @@ func TestLineOfAValueDoesNotPermitItsAbsence(t *testing.T) {
 
 // V4-55, V5-424, V5-456, V5-457 and V5-459.
 func TestPublicValueBesideASecretPassesWithItsPrintedLines(t *testing.T) {
-	topic := addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"web","region":"eu-west-1"`, ""), "k7qz2m9xw4vb")
+	topic := addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"web","region":"eu-west-1"`, ""),
+		"k7qz2m9xw4vb")
 	formatDeletion := func(sourceType string) string {
-		return addMembers(formatResources(formatResource(`aws_sns_topic.a["web"]`, "delete", `"name":"web"`, "")), fmt.Sprintf(
-			`"prior_state":{"values":{"root_module":{"resources":[{"address":"aws_sns_topic.a[\"web\"]","depends_on":["data.%s.a"]}]}}},
+		return addMembers(formatResources(formatResource(`aws_sns_topic.a["web"]`, "delete", `"name":"web"`, "")),
+			fmt.Sprintf(
+				`"prior_state":{"values":{"root_module":{"resources":[{"address":"aws_sns_topic.a[\"web\"]","depends_on":["data.%s.a"]}]}}},
 			"configuration":{"root_module":{"resources":[{"address":"data.%[1]s.a","mode":"data","type":%[1]q}]}}`, sourceType))
 	}
 	database := addMembers(topic, `"prior_state":{"values":{"root_module":{"resources":[{"address":"aws_db_instance.a[0]",
@@ -173,9 +197,10 @@ func TestPublicValueBesideASecretPassesWithItsPrintedLines(t *testing.T) {
 				}
 			}
 			resource "aws_iam_role" "a" { assume_role_policy = data.aws_iam_policy_document.a.json }`},
-		"V5-424: remote state": {formatDeletion("terraform_remote_state"), `data "terraform_remote_state" "a" { count = 0 }`},
-		"V5-456: parameter":    {formatDeletion("aws_ssm_parameter"), `data "aws_ssm_parameter" "a" { count = 0 }`},
-		"V5-456: template":     {topic, `provider "aws" { region = yamldecode(templatefile("settings.yaml", {})).region }`},
+		"V5-424: remote state": {formatDeletion("terraform_remote_state"),
+			`data "terraform_remote_state" "a" { count = 0 }`},
+		"V5-456: parameter": {formatDeletion("aws_ssm_parameter"), `data "aws_ssm_parameter" "a" { count = 0 }`},
+		"V5-456: template":  {topic, `provider "aws" { region = yamldecode(templatefile("settings.yaml", {})).region }`},
 		"V5-457": {topic, `locals {
 				database = { name = "web", password = var.a }
 				alias    = local.database
@@ -192,8 +217,10 @@ func TestPublicValueBesideASecretPassesWithItsPrintedLines(t *testing.T) {
 // V4-55.
 func TestRestrictionOfABucketDoesNotCoverAResourceOfAnotherProviderWithASecret(t *testing.T) {
 	const user, marks = `"id":"user-1","password":"k7qz2m9xw4vb"`, `_sensitive":{"password":true}`
-	text := formatResources(formatResource("postgresql_role.a", "update", user, user+`,"login":true`, `"before`+marks, `"after`+marks))
-	text = addConfiguration(strings.Replace(text, "hashicorp/aws", "example/postgresql", 1), "", `{"address":"postgresql_role.a"}`)
+	text := formatResources(formatResource("postgresql_role.a", "update", user, user+`,"login":true`, `"before`+marks,
+		`"after`+marks))
+	text = addConfiguration(strings.Replace(text, "hashicorp/aws", "example/postgresql", 1), "",
+		`{"address":"postgresql_role.a"}`)
 	plan := readSavedPlan(t, text, `resource "postgresql_role" "a" { password = var.password }`)
 	const expected = "affects = 'user-1' # Warning: the provider can have computed it from a sensitive argument"
 	if lines := disclosure.FormatLines(checkEachLineIsNeeded(t, plan)); !strings.Contains(lines, expected) {
@@ -206,7 +233,8 @@ func TestRestrictionOfABucketDoesNotCoverAResourceOfAnotherProviderWithASecret(t
 
 // V4-36.
 func TestCopyIsLoggedOnlyIfALineOfItsResourceSpellsItOut(t *testing.T) {
-	text := addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"production-alerts"`, `"arn":true`), "production")
+	text := addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"production-alerts"`, `"arn":true`),
+		"production")
 	text = strings.Replace(text, `"root_module":{`, `"root_module":{"resources":[{"address":"aws_sns_topic.a"}],`, 1)
 	plan := readSavedPlan(t, text, `resource "aws_sns_topic" "a" { name = "${var.stage}-alerts" }`)
 	const wide = "[['*']]\n'*' = '*'\n"
@@ -214,20 +242,24 @@ func TestCopyIsLoggedOnlyIfALineOfItsResourceSpellsItOut(t *testing.T) {
 		"", wide, wide + "'new.name' = 'prod*-alerts'", wide + "[['aws_sns_topic.b']]\n'new.name' = 'production'",
 	} {
 		_, err := setDisclosure(plan, file).ListChanges(nil)
-		if !errors.Is(err, terraform.ErrSensitiveValue) || strings.Contains(fmt.Sprintf("%v %#[1]v", err), "production") {
+		if !errors.Is(err, terraform.ErrSensitiveValue) ||
+			strings.Contains(fmt.Sprintf("%v %#[1]v", err), "production") {
 			t.Errorf("with the file %q, the error is %v, expected ErrSensitiveValue without the value", file, err)
 		}
 	}
 	const written = "[['aws_sns_topic.a']]\n'new.name' = 'production-alerts'"
 	printed := disclosure.FormatLines(listMissingLines(t, plan, written))
-	if logged := formatLoggedText(setDisclosure(plan, written+printed)); !strings.Contains(logged, ":production-alerts") {
+	if logged := formatLoggedText(setDisclosure(plan, written+printed)); !strings.Contains(logged,
+		":production-alerts") {
 		t.Errorf("the plan logs %s, expected the ARN of the topic", logged)
 	}
 }
 
 func TestMarkedValueIsRefusedEvenWithItsLine(t *testing.T) {
-	text := formatResources(formatResource("aws_sns_topic.a", "create", "", `"name":"contract"`, `"after_sensitive":{"name":true}`))
-	plan := readSavedPlan(t, addConfiguration(text, "", `{"address":"aws_sns_topic.a"}`), `resource "aws_sns_topic" "a" { name = var.a }`)
+	text := formatResources(formatResource("aws_sns_topic.a", "create", "", `"name":"contract"`,
+		`"after_sensitive":{"name":true}`))
+	plan := readSavedPlan(t, addConfiguration(text, "", `{"address":"aws_sns_topic.a"}`),
+		`resource "aws_sns_topic" "a" { name = var.a }`)
 	_, err := setDisclosure(plan, "[['*']]\n'*' = ['*', 'contract']").ListChanges(nil)
 	checkSensitiveError(t, err, true, "a marked name")
 }
@@ -238,13 +270,19 @@ func TestMissingLinesWarnOfPossibleCopiesAndWithholdSecrets(t *testing.T) {
 	}
 	const remoteState = `"prior_state":{"values":{"root_module":{"resources":[{"address":"data.terraform_remote_state.b",
 		"mode":"data","type":"terraform_remote_state","values":{"outputs":{"tenant":"contract"}}}]}}}`
-	credential := formatResources(formatResource(`aws_sns_topic.a["postgres://a:example-value@db"]`, "create", "", `"name":"a"`))
+	credential := formatResources(formatResource(`aws_sns_topic.a["postgres://a:example-value@db"]`, "create", "",
+		`"name":"a"`))
 	for _, test := range []struct{ plan, expected, hidden string }{
-		{addMembers(formatTopic("a-x7"), formatSensitiveOutput(`"x7"`, "")), "'a-x7' # Warning: it can contain a value of output.a", ""},
-		{addMembers(formatTopic("abravoz"), formatSensitiveOutput(`"bravo"`, "")), "'abravoz' # Warning: it can contain", ""},
-		{addMembers(formatTopic("a-contract"), remoteState), "# Warning: it contains data.terraform_remote_state.b.outputs.tenant", ""},
-		{addMembers(formatTopic("a"), formatSensitiveOutput(`"has no mapping"`, "")), "# gaps: a value is withheld", "has no mapping"},
-		{strings.Replace(addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"contract"`, ""), ""), `"value":""`, `"value":{"contract":true}`, 1),
+		{addMembers(formatTopic("a-x7"), formatSensitiveOutput(`"x7"`, "")),
+			"'a-x7' # Warning: it can contain a value of output.a", ""},
+		{addMembers(formatTopic("abravoz"), formatSensitiveOutput(`"bravo"`, "")),
+			"'abravoz' # Warning: it can contain", ""},
+		{addMembers(formatTopic("a-contract"), remoteState),
+			"# Warning: it contains data.terraform_remote_state.b.outputs.tenant", ""},
+		{addMembers(formatTopic("a"), formatSensitiveOutput(`"has no mapping"`, "")), "# gaps: a value is withheld",
+			"has no mapping"},
+		{strings.Replace(addSensitiveVariable(formatCreation("aws_sns_topic", `"name":"contract"`, ""), ""),
+			`"value":""`, `"value":{"contract":true}`, 1),
 			"'contract' # Warning: it contains a key of var.a", ""},
 		{credential, "an instance key holds a credential", "example-value"},
 	} {
@@ -266,7 +304,8 @@ func TestCopyInAnyPartOfAChangeIsRefusedDespiteAWildcard(t *testing.T) {
 		"saml:contract": formatPolicy(`{"Statement":[{"Condition":{"StringEquals":{"saml:contract":"a"}}}]}`),
 		"operator":      formatPolicy(`{"Statement":[{"Condition":{"Operator":{"a":"a"}}}]}`),
 		"member":        formatPolicy(`{"Statement":[],"member":1}`),
-		ownAccount:      formatResources(formatResource("aws_security_group.a", "delete", `"arn":"arn:aws:ec2:r:`+ownAccount+`:sg"`, "")),
+		ownAccount: formatResources(formatResource("aws_security_group.a", "delete",
+			`"arn":"arn:aws:ec2:r:`+ownAccount+`:sg"`, "")),
 	} {
 		_, err := parsePlan(addMembers(text, formatSensitiveOutput(`"`+secret+`"`, ""))).ListChanges(nil)
 		checkSensitiveError(t, err, true, secret)
@@ -283,19 +322,22 @@ func TestSensitiveExternalIDIsHiddenAndASensitiveConditionKeyIsRefused(t *testin
 	const source = `locals { condition = { test = "StringEquals", variable = %s } }`
 	checkError(t, readSavedPlan(t, role, fmt.Sprintf(source, `sensitive(file("key.txt"))`)), "contains a value of")
 	plan := readSavedPlan(t, role, fmt.Sprintf(source, `"sts:ExternalId"`))
-	if text := disclosure.FormatLines(checkEachLineIsNeeded(t, plan)) + formatLoggedText(plan); strings.Contains(text, "contract") {
+	if text := disclosure.FormatLines(checkEachLineIsNeeded(t, plan)) + formatLoggedText(plan); strings.Contains(text,
+		"contract") {
 		t.Errorf("the lines or the log have the external ID: %s", text)
 	}
 }
 
 func TestAddressOfAnExemptResourceNeedsALine(t *testing.T) {
 	formatKey := func(key string) string {
-		text := strings.Replace(formatCreation("aws_vpc", `"cidr_block":"10.0.0.0/16"`, ""), `vpc.a"`, `vpc.a[\"`+key+`\"]"`, 1)
+		text := strings.Replace(formatCreation("aws_vpc", `"cidr_block":"10.0.0.0/16"`, ""), `vpc.a"`,
+			`vpc.a[\"`+key+`\"]"`, 1)
 		return addMembers(text, formatSensitiveOutput(`"contract"`, ""))
 	}
 	plan, copied := parsePlan(formatKey("pool-two")), parsePlan(formatKey("contract"))
 	plan.Exemptions = &pb.ExemptionList{Exemptions: []*pb.Exemption{
-		{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"create"}, Attributes: []string{"*"}},
+		{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"create"},
+			Attributes: []string{"*"}},
 	}}
 	const expected = "\n[['aws_vpc.a[\"pool-two\"]']]\nexempt = 'true'\n"
 	if actual := disclosure.FormatLines(checkEachLineIsNeeded(t, plan)); actual != expected {
@@ -310,7 +352,8 @@ func readDeferredTopics(t *testing.T, names ...string) *terraform.Plan {
 	var resources []string
 	var source string
 	for _, name := range names {
-		resources = append(resources, formatResource("aws_sns_topic."+name, "create", "", `"region":"r"`, `"after_unknown":{"name":true}`))
+		resources = append(resources, formatResource("aws_sns_topic."+name, "create", "", `"region":"r"`,
+			`"after_unknown":{"name":true}`))
 		source += fmt.Sprintf("resource \"aws_sns_topic\" %q { name = try(md5(\"${var.a}${uuid()}\")) }\n", name)
 	}
 	return readSavedPlan(t, formatResources(resources...), source)
@@ -326,7 +369,8 @@ func TestFinalValueNeedsAPatternBeforeTheFirstWriteAndMustMatchIt(t *testing.T) 
 	plan := readDeferredTopics(t, "a")
 	lines := getMissingLines(t, setDisclosure(plan, "").CheckApplication())
 	for _, text := range []string{"new.name", "new.region"} {
-		_, err := terraform.CreateApplication(t.TempDir(), setDisclosure(plan, disclosure.FormatLines(omitLines(lines, text))))
+		_, err := terraform.CreateApplication(t.TempDir(),
+			setDisclosure(plan, disclosure.FormatLines(omitLines(lines, text))))
 		if missing := disclosure.FormatLines(getMissingLines(t, err)); !strings.Contains(missing, text) {
 			t.Errorf("without %s, the missing lines are %s", text, missing)
 		}
@@ -346,9 +390,11 @@ func TestWriteNeedsTheLinesOfEachResourceToWhichItCanBelong(t *testing.T) {
 		plan := readDeferredTopics(t, "a", "b")
 		printed := getMissingLines(t, setDisclosure(plan, "").CheckApplication())
 		file := disclosure.FormatLines(omitLines(printed, "new.name")) +
-			fmt.Sprintf("[['aws_sns_topic.%s']]\n'new.name' = '*'\n[['aws_sns_topic.%s']]\n'new.name' = 'alerts-*'", names[0], names[1])
+			fmt.Sprintf("[['aws_sns_topic.%s']]\n'new.name' = '*'\n[['aws_sns_topic.%s']]\n'new.name' = 'alerts-*'",
+				names[0], names[1])
 		require.NoError(t, writeTopic(t, plan, file, "alerts-1"))
-		if lines := getMissingLines(t, writeTopic(t, plan, file, "3f2a")); len(lines) != 1 || lines[0].Address != "aws_sns_topic."+names[1] {
+		if lines := getMissingLines(t, writeTopic(t, plan, file, "3f2a")); len(lines) != 1 ||
+			lines[0].Address != "aws_sns_topic."+names[1] {
 			t.Errorf("the missing lines are %+v, expected one for topic %s", lines, names[1])
 		}
 	}

@@ -89,7 +89,8 @@ func TestUnknownBlockIsUnsetOnlyIfTheSavedPlanHasNoDynamicBlock(t *testing.T) {
 	list := require.Value(pipeline.ReadExemptionsFile("../examples/terraform/exemptions.txtpb"))
 	checkExempt(t, list, text, false)
 	for source, expectedCount := range map[string]int{`vpc_id = "a"`: 1, `dynamic "timeouts" {}`: 1, `dynamic "route" {}`: 0, `dynamic "r\u006fute" {}`: 0} {
-		plan := permitAll(require.Value(createSavedPlan(t, text, "resource \"aws_route_table\" \"a\" {\n"+source+"\n}").ReadPlan(t.Context())))
+		plan := permitAll(require.Value(createSavedPlan(t, text,
+			"resource \"aws_route_table\" \"a\" {\n"+source+"\n}").ReadPlan(t.Context())))
 		plan.Exemptions = list
 		if count := len(plan.ListExemptResources()); count != expectedCount {
 			t.Errorf("%s gives %d exempt resources, expected %d", source, count, expectedCount)

@@ -50,12 +50,13 @@ func (m *resourceMapper) listKubernetesNames(hidesSensitiveValues bool) (names [
 
 // hasSensitivePrefix reports whether the plan marks generate_name below metadataPath, which begins the name.
 func (m *resourceMapper) hasSensitivePrefix(metadataPath string) bool {
-	return slices.ContainsFunc([]any{m.resource.Change.BeforeSensitive, m.resource.Change.AfterSensitive}, func(marks any) bool {
-		for segment := range strings.SplitSeq(metadataPath+"generate_name", ".") {
-			marks = selectMarks(marks, segment)
-		}
-		return marks == true
-	})
+	return slices.ContainsFunc([]any{m.resource.Change.BeforeSensitive, m.resource.Change.AfterSensitive},
+		func(marks any) bool {
+			for segment := range strings.SplitSeq(metadataPath+"generate_name", ".") {
+				marks = selectMarks(marks, segment)
+			}
+			return marks == true
+		})
 }
 
 // readVisibleText returns the string at path, or "" if it is absent. isVisible is false if it is unknown or, with hidesSensitiveValues, sensitive.

@@ -64,13 +64,15 @@ func TestRotationOfAKubernetesSecretAffectsOnlyThatObject(t *testing.T) {
 }
 
 func TestFinalKubernetesNameNeedsALine(t *testing.T) {
-	text := formatResources(formatResource("kubernetes_job.a", "create", "", `"metadata":[{"namespace":"shop"}]`, `"after_unknown":{"metadata":[{"name":true}]}`))
+	text := formatResources(formatResource("kubernetes_job.a", "create", "", `"metadata":[{"namespace":"shop"}]`,
+		`"after_unknown":{"metadata":[{"name":true}]}`))
 	plan := readSavedPlan(t, text, "resource \"kubernetes_job\" \"a\" {\nmetadata { name = try(\"${var.a}${uuid()}\") }\n}")
 	printed := disclosure.FormatLines(getMissingLines(t, setDisclosure(plan, "").CheckApplication()))
 	narrowed := strings.Replace(printed, "affects = '*'", "affects = 'kubernetes-object/*/job-*'", 1)
 	for name, isPermitted := range map[string]bool{"job-1": true, "contract": false} {
 		application := require.Value(terraform.CreateApplication(t.TempDir(), setDisclosure(plan, narrowed)))
-		_, err := application.BeginWrite(newWrite("kubernetes_job", "", `"metadata":[{"name":"`+name+`","namespace":"shop"}]`))
+		_, err := application.BeginWrite(newWrite("kubernetes_job", "",
+			`"metadata":[{"name":"`+name+`","namespace":"shop"}]`))
 		if lines := getMissingLines(t, err); lines == nil != isPermitted {
 			t.Errorf("the missing lines of the job %s are %+v", name, lines)
 		}

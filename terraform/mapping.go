@@ -132,8 +132,8 @@ type planMapper struct {
 // ListChanges returns the distinct changes of the plan, in its order. The plan is safe to apply only if every one
 // is authorized. digestKey keys the digest that binds a change to the resource's values. It must be random
 // and stay out of the log, so that a reader cannot test guesses of a secret.
-// The error is ErrSavedPlanRequired, ErrUnknownValue or ErrSensitiveValue if the plan does not show what a decision needs,
-// and a *disclosure.MissingLinesError if Disclosure does not permit all that the changes and exempt resources would log.
+// The error is ErrSavedPlanRequired, ErrUnknownValue or ErrSensitiveValue if the plan does not show what a decision
+// needs, and a *disclosure.MissingLinesError if Disclosure does not permit all that the plan would log.
 func (p *Plan) ListChanges(digestKey []byte) ([]Change, error) {
 	mappers, err := p.mapResources(digestKey)
 	return collectChanges(mappers...), err

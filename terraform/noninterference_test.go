@@ -106,7 +106,8 @@ func createSingleChangePlans(t *testing.T, directory string) (plans []*terraform
 	members := map[string]string{"tfconfig/m-/main.tf": string(require.Value(os.ReadFile(filepath.Join(directory, "main.tf")))), "tfconfig/m-/provider.tf": providerConfiguration}
 	for _, change := range document["resource_changes"].([]any) {
 		document["resource_changes"] = []any{change}
-		plans = append(plans, permitAll(require.Value(createArchive(t, string(require.Value(json.Marshal(document))), members).ReadPlan(t.Context()))))
+		plans = append(plans, permitAll(require.Value(createArchive(t, string(require.Value(json.Marshal(document))),
+			members).ReadPlan(t.Context()))))
 	}
 	return plans
 }
@@ -134,7 +135,8 @@ func TestOpenTofuPlansThatDifferOnlyInASecretLogTheSameChanges(t *testing.T) {
 			if missing, isMissing := errors.AsType[*disclosure.MissingLinesError](err); isMissing {
 				file = disclosure.FormatLines(missing.Lines)
 			}
-			reviewed, changed := formatLoggedText(setDisclosure(plans[0], file)), formatLoggedText(setDisclosure(plans[1], file))
+			reviewed, changed := formatLoggedText(setDisclosure(plans[0],
+				file)), formatLoggedText(setDisclosure(plans[1], file))
 			if !strings.HasPrefix(changed, "<nil>") { // After an error, nothing is logged.
 				isSubmitted = false
 			} else if changed != reviewed {

@@ -86,7 +86,8 @@ func TestOpenTofuReproducesExamplePlan(t *testing.T) {
 	require.NoError(t, err)
 	summarizeAtPlanTime := func(text []byte) []string {
 		parsed := markRefreshed(require.Value(terraform.ParsePlan(bytes.NewReader(text))))
-		parsed.Disclosure = require.Value(disclosure.ReadFile(filepath.Join(filepath.Dir(examplePath), disclosure.DefaultName)))
+		parsed.Disclosure = require.Value(disclosure.ReadFile(filepath.Join(filepath.Dir(examplePath),
+			disclosure.DefaultName)))
 		parsed.ReferenceTime = gjson.GetBytes(text, "timestamp").Time()
 		return summarizeChanges(require.Value(parsed.ListChanges(nil)))
 	}

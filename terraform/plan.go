@@ -29,8 +29,8 @@ type Plan struct {
 	// ReferenceTime starts each grant, and is the time until which a deletion needs a backup. ParsePlan sets it from the
 	// local clock, never from the plan, and OpenWorkspace to the time at which the workspace first read the plan.
 	ReferenceTime time.Time
-	// AllowsAnyAge makes OpenWorkspace accept an outdated ReferenceTime, any environment, and a Disclosure that lacks lines.
-	// Set it only to record a result, never to submit or gate.
+	// AllowsAnyAge makes OpenWorkspace accept an outdated ReferenceTime, any environment, and a Disclosure that lacks
+	// lines. Set it only to record a result, never to submit or gate.
 	AllowsAnyAge bool
 	// IsRefreshed asserts that the planning command has read every resource and data source, and that its environment hid no tag.
 	// SavedPlan.CreatePlan sets it. CreateWorkspace records it, and OpenWorkspace restores it.
@@ -39,7 +39,8 @@ type Plan struct {
 	Account string
 	// Exemptions, if set, cover changes that ListChanges leaves out. A gate must verify that they are in force.
 	Exemptions *pb.ExemptionList
-	// Disclosure lists what the changes and the exempt resources may put into the log. If it is nil, they may put nothing.
+	// Disclosure lists what the changes and the exempt resources may put into the log. If it is nil, they may put
+	// nothing.
 	Disclosure *disclosure.File
 
 	document planDocument

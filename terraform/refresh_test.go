@@ -46,14 +46,17 @@ func createPlanner(t *testing.T) terraform.SavedPlan {
 func TestWorkspaceRecordsTheRefreshOfOnePlan(t *testing.T) {
 	saved, directory := createPlanner(t), t.TempDir()
 	var output strings.Builder
-	require.Value(terraform.CreateWorkspace(directory, permitAll(require.Value(saved.CreatePlan(t.Context(), []string{"-var=a=b c", "-destroy"}, &output)))))
+	require.Value(terraform.CreateWorkspace(directory,
+		permitAll(require.Value(saved.CreatePlan(t.Context(), []string{"-var=a=b c", "-destroy"}, &output)))))
 	if expected := "plan -input=false -var=a=b c -destroy -refresh=true -out=" + saved.Path + "\n"; output.String() != expected {
 		t.Errorf("arguments are %q, expected %q", output.String(), expected)
 	}
-	if changes := require.Value(terraform.OpenWorkspace(directory, permitAll(require.Value(saved.ReadPlan(t.Context()))))).Changes; hasEscalation(changes) {
+	if changes := require.Value(terraform.OpenWorkspace(directory,
+		permitAll(require.Value(saved.ReadPlan(t.Context()))))).Changes; hasEscalation(changes) {
 		t.Errorf("the created plan has the changes %q, expected no escalation", summarizeChanges(changes))
 	}
-	other := permitAll(require.Value(createSavedPlan(t, formatTaggedRule(`"tags_all":{}`), "# other").ReadPlan(t.Context())))
+	other := permitAll(require.Value(createSavedPlan(t, formatTaggedRule(`"tags_all":{}`),
+		"# other").ReadPlan(t.Context())))
 	if changes := require.Value(terraform.CreateWorkspace(directory, other)).Changes; !hasEscalation(changes) {
 		t.Errorf("another plan in the same workspace has the changes %q, expected an escalation", summarizeChanges(changes))
 	}

@@ -44,7 +44,8 @@ func TestSavedPlanMustMatchItsJSON(t *testing.T) {
 	text := formatCreation("aws_security_group_rule", sshRule+`,"cidr_blocks":["10.0.0.0/8"]`, "")
 	jsonPath := writeTemporaryFile(t, append([]byte("\ufeff"), pretty.Pretty(addResourceBlocks(text))...))
 	readChange := func(source string) terraform.Change {
-		return require.Value(permitAll(require.Value(createSavedPlan(t, text, source).ReadMatchingPlan(t.Context(), jsonPath))).ListChanges(nil))[0]
+		return require.Value(permitAll(require.Value(createSavedPlan(t, text, source).ReadMatchingPlan(t.Context(),
+			jsonPath))).ListChanges(nil))[0]
 	}
 	if first := readChange("# first").GetDigest(); first != readChange("# first").GetDigest() || first == readChange("# second").GetDigest() {
 		t.Error("changes must be equal exactly if the saved plans are")

@@ -17,12 +17,13 @@ import (
 // This file finds such copies by comparing values. It follows no reference.
 
 const (
-	// publicOutput is the root output that lists the marked values, and the origins of marked values, that are no secrets.
+	// publicOutput is the root output that lists the marked values, and the origins of marked values, that are no
+	// secrets.
 	publicOutput = "declog_public"
 	// sensitiveCallOrigin is the origin of the arguments of the function sensitive.
 	sensitiveCallOrigin = "sensitive()"
-	// Short values occur by chance. One below minSensitiveBytes matches only a whole text that is no number, and one below
-	// minSubstringBytes only whole words.
+	// Short values occur by chance. One below minSensitiveBytes matches only a whole text that is no number, and one
+	// below minSubstringBytes only whole words.
 	minSensitiveBytes, minSubstringBytes = 4, 8
 )
 
@@ -142,7 +143,9 @@ func (p *Plan) hasLiteral(address, text string) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(p.sources, func(source string) bool { return strings.Contains(source, strconv.Quote(text)) })
+	return slices.ContainsFunc(p.sources, func(source string) bool {
+		return strings.Contains(source, strconv.Quote(text))
+	})
 }
 
 // addModule adds the sensitive variables of the module at address and of its descendants. getInput returns nil for a value that the plan lacks.
@@ -219,7 +222,8 @@ func (p *Plan) listPublicTexts() []string {
 	return listMarkedTexts(public.After, true)
 }
 
-// listPolicyKeys returns the member names in a projection that are free text, such as the keys of a policy's conditions.
+// listPolicyKeys returns the member names in a projection that are free text, such as the keys of a policy's
+// conditions.
 func listPolicyKeys(value any, isInPolicy bool) (keys []any) {
 	switch value := value.(type) {
 	case attributes:

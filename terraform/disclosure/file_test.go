@@ -34,13 +34,15 @@ func isPermitted(file *disclosure.File, address, attribute, value string) bool {
 func TestItemNeedsOneLineThatMatchesItsAddressAttributeAndValue(t *testing.T) {
 	utf16 := textunicode.UTF16(textunicode.LittleEndian, textunicode.UseBOM)
 	for form, text := range map[string]string{
-		"clean": sample, "BOM": "\ufeff" + sample, "CRLF and trailing spaces": strings.ReplaceAll(sample, "\n", " \t\r\n"),
+		"clean": sample, "BOM": "\ufeff" + sample, "CRLF and trailing spaces": strings.ReplaceAll(sample, "\n",
+			" \t\r\n"),
 		"UTF-16": require.Value(utf16.NewEncoder().String(sample)), "no final line break": strings.TrimSpace(sample),
 	} {
 		file := require.Value(disclosure.Parse(form, []byte(text)))
 		const topic = `topic.a["x"]`
 		for item, expected := range map[[3]string]bool{
-			{topic, "new.name", "alerts"}: true, {topic, "new.name", "Alerts"}: false, {topic, "new.name", "alerts2"}: false,
+			{topic, "new.name", "alerts"}: true, {topic, "new.name", "Alerts"}: false, {topic, "new.name",
+				"alerts2"}: false,
 			{topic, "new.name", "second"}: true, {topic, "old.name", "alerts"}: false, {topic, "new.name", ""}: false,
 			{topic, "new.name", "jobs-a/b"}: true, {topic, "new.name", "*"}: false,
 			{topic, "new.name", "logs/*"}: true, {topic, "new.name", "logs/a"}: false,
@@ -119,18 +121,24 @@ func FuzzFormattedLinePermitsExactlyItsItem(f *testing.F) {
 		f.Add(text, text, text, text)
 	}
 	f.Fuzz(func(t *testing.T, address, attribute, value, warning string) {
-		if !utf8.ValidString(address) || !utf8.ValidString(attribute) || !utf8.ValidString(value) { // They come from JSON.
+		if !utf8.ValidString(address) || !utf8.ValidString(attribute) ||
+			!utf8.ValidString(value) { // They come from JSON.
 			return
 		}
-		line := disclosure.Line{Address: address, Item: disclosure.Item{Attribute: attribute, Value: value}, Warning: warning}
+		line := disclosure.Line{Address: address, Item: disclosure.Item{Attribute: attribute, Value: value},
+			Warning: warning}
 		text := disclosure.FormatLines([]disclosure.Line{line})
-		if strings.ContainsFunc(text, func(character rune) bool { return character != '\n' && !unicode.IsPrint(character) }) {
+		if strings.ContainsFunc(text, func(character rune) bool {
+			return character != '\n' &&
+				!unicode.IsPrint(character)
+		}) {
 			t.Errorf("%q has a character that is not printable", text)
 		}
 		file := require.Value(disclosure.Parse("file", []byte(text+text)))
 		vary := strings.NewReplacer("*", "x", "?", "x").Replace
 		if !isPermitted(file, address, attribute, value) || isPermitted(file, vary(address)+"x", attribute, value) ||
-			isPermitted(file, address, vary(attribute)+"x", value) || isPermitted(file, address, attribute, vary(value)+"x") {
+			isPermitted(file, address, vary(attribute)+"x", value) ||
+			isPermitted(file, address, attribute, vary(value)+"x") {
 			t.Errorf("%s does not permit exactly %q", text, line.Item)
 		}
 	})

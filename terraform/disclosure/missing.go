@@ -50,7 +50,8 @@ func FormatLines(lines []Line) string {
 		fmt.Fprintf(&text, "\n[[%s]]\n", quoteText(escapeText(address)))
 		remaining := linesByAddress[address]
 		slices.SortFunc(remaining, func(a, b Line) int {
-			return cmp.Or(cmp.Compare(a.Attribute, b.Attribute), cmp.Compare(a.Warning, b.Warning), cmp.Compare(a.Value, b.Value))
+			return cmp.Or(cmp.Compare(a.Attribute, b.Attribute), cmp.Compare(a.Warning, b.Warning),
+				cmp.Compare(a.Value, b.Value))
 		})
 		for remaining = slices.Compact(remaining); len(remaining) > 0; {
 			count := 1
@@ -76,7 +77,8 @@ func writeAttribute(text *strings.Builder, lines []Line) {
 			fmt.Fprintf(text, "# %s: a value is withheld%s\n", key, formatComment(", because ", line.Warning))
 			continue
 		}
-		values, comments = append(values, quoteText(line.Value)), append(comments, formatComment(" # Warning: ", line.Warning))
+		values = append(values, quoteText(line.Value))
+		comments = append(comments, formatComment(" # Warning: ", line.Warning))
 	}
 	list := fmt.Sprintf("%s = [%s]", key, strings.Join(values, ", "))
 	switch {

@@ -104,7 +104,10 @@ func (l *listCommand) printOpen(ctx, followCtx context.Context, cluster *client.
 		return err
 	}
 	follower := audit.QueueFollower{
-		FirstIndex: logSize, HandleChange: func(changed audit.Escalation) error { return l.printEscalations("", changed) },
+		FirstIndex: logSize, HandleChange: func(changed audit.Escalation) error {
+			return l.printEscalations("",
+				changed)
+		},
 	}
 	group, followCtx := errgroup.WithContext(followCtx)
 	group.Go(func() error {
@@ -112,16 +115,17 @@ func (l *listCommand) printOpen(ctx, followCtx context.Context, cluster *client.
 	})
 	if queue.Gap != "" {
 		group.Go(func() error {
-			return follower.CloseGap(followCtx, escalations, gapRetryInterval, func(ctx context.Context) ([]audit.Escalation, bool, error) {
-				ctx, cancel := context.WithTimeout(ctx, l.reader.Cluster.Timeout)
-				defer cancel()
-				later, err := audit.FetchQueue(ctx, cluster, l.filter)
-				if err != nil {
-					return nil, true, err
-				}
-				open, _, err := l.describeQueue(ctx, cluster, later)
-				return open, later.Gap != "", err
-			})
+			return follower.CloseGap(followCtx, escalations, gapRetryInterval,
+				func(ctx context.Context) ([]audit.Escalation, bool, error) {
+					ctx, cancel := context.WithTimeout(ctx, l.reader.Cluster.Timeout)
+					defer cancel()
+					later, err := audit.FetchQueue(ctx, cluster, l.filter)
+					if err != nil {
+						return nil, true, err
+					}
+					open, _, err := l.describeQueue(ctx, cluster, later)
+					return open, later.Gap != "", err
+				})
 		})
 	}
 	return group.Wait()
@@ -130,7 +134,9 @@ func (l *listCommand) printOpen(ctx, followCtx context.Context, cluster *client.
 // gapRetryInterval separates the lists of --follow while they omit older escalations.
 const gapRetryInterval = 5 * time.Second
 
-func (l *listCommand) describeQueue(ctx context.Context, cluster *client.Client, queue *audit.Queue) (escalations []audit.Escalation, omittedCount int, err error) {
+func (l *listCommand) describeQueue(
+	ctx context.Context, cluster *client.Client, queue *audit.Queue,
+) (escalations []audit.Escalation, omittedCount int, err error) {
 	entries, omittedCount, err := queue.FetchEntries(ctx, cluster, int(l.limit))
 	for _, entry := range entries {
 		escalations = append(escalations, audit.DescribeEscalation(entry, nil))

@@ -64,7 +64,8 @@ func init() {
 		},
 		mutant{
 			"a write needs the lines of each of its candidates",
-			[]patch{{"terraform/disclosure.go", `range m.resource.listAddresses()`, `range []string{m.resource.Address}`}},
+			[]patch{{"terraform/disclosure.go", `range m.resource.listAddresses()`,
+				`range []string{m.resource.Address}`}},
 			"./terraform", "TestWriteNeedsTheLinesOfEachResourceToWhichItCanBelong", "expected one for topic",
 		},
 		mutant{

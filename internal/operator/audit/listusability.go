@@ -58,14 +58,16 @@ func FetchUsabilities(ctx context.Context, cluster *client.Client, authorization
 	requests.SetLimit(maxConcurrentEntries)
 	for position, authorization := range authorizations {
 		requests.Go(func() error {
-			withdrawal, err := findWithdrawal(ctx, cluster, authorization, selectGovernanceEntries(events, authorization))
+			withdrawal, err := findWithdrawal(ctx, cluster, authorization,
+				selectGovernanceEntries(events, authorization))
 			isRefusal := func(event *verify.Decision) bool { return mayWithdrawByRefusal(event, authorization) }
 			if withdrawal == nil && err == nil && slices.ContainsFunc(events, isRefusal) {
 				withdrawal, err = fetchSingleWithdrawal(ctx, cluster, authorization)
 			}
 			var execution []*verify.Decision
 			isExpired := IsExpired(authorization)
-			if err == nil && (withdrawal != nil || isExpired) && (getClaimed() == nil || getClaimed()[authorization.Index]) {
+			if err == nil && (withdrawal != nil || isExpired) &&
+				(getClaimed() == nil || getClaimed()[authorization.Index]) {
 				execution, err = cluster.ListExecution(ctx, authorization)
 			}
 			finalResult := findFinalResult(execution)
@@ -85,8 +87,11 @@ func FetchUsabilities(ctx context.Context, cluster *client.Client, authorization
 	return usabilities, searchErr
 }
 
-// fetchClaimedIndexes returns a set with each of the authorizations that has a granted claim, or nil if that is unknown.
-func fetchClaimedIndexes(ctx context.Context, cluster *client.Client, authorizations []*verify.Decision) map[uint64]bool {
+// fetchClaimedIndexes returns a set with each of the authorizations that has a granted claim, or nil if that is
+// unknown.
+func fetchClaimedIndexes(
+	ctx context.Context, cluster *client.Client, authorizations []*verify.Decision,
+) map[uint64]bool {
 	firstIndex, claimed, examinedCount := authorizations[0].Index, map[uint64]bool{}, 0
 	for _, authorization := range authorizations {
 		firstIndex = min(firstIndex, authorization.Index)
@@ -123,13 +128,15 @@ func precedesResult(withdrawal *pb.ClaimRecord, finalResult *verify.Decision) bo
 
 // mayWithdrawByRefusal is false only if the event is no refusal that withdraws the authorization.
 func mayWithdrawByRefusal(event, authorization *verify.Decision) bool {
-	if event.Outcome != pb.Outcome_OUTCOME_REFUSED || event.Entry.GetLedgerTimeMs() > authorization.GetExecuteBy().UnixMilli() {
+	if event.Outcome != pb.Outcome_OUTCOME_REFUSED ||
+		event.Entry.GetLedgerTimeMs() > authorization.GetExecuteBy().UnixMilli() {
 		return false
 	}
 	if resolution := authorization.GetAction().GetResolution(); resolution != nil {
 		return event.Index > resolution.GetEscalationIndex()
 	}
-	return ledger.IsWithdrawnByRefusal(authorization, event, 4) || ledger.IsWithdrawnByRefusal(authorization, event, signing.ProtocolVersion)
+	return ledger.IsWithdrawnByRefusal(authorization, event, 4) ||
+		ledger.IsWithdrawnByRefusal(authorization, event, signing.ProtocolVersion)
 }
 
 // fetchWithdrawingEntries returns the suspensions, changes of the configuration and refusals in the lifetimes of the authorizations, also with an error.
@@ -151,9 +158,11 @@ func fetchWithdrawingEntries(ctx context.Context, cluster *client.Client, author
 		}
 		firstTimeMs, endTimeMs = min(firstTimeMs, ledger.FindFirstObjectionTimeMs(decided)), max(endTimeMs, authorization.GetExecuteBy().UnixMilli()+1)
 	}
-	searches := startOutcomeSearches(ctx, cluster, firstIndex, endTimeMs, pb.Outcome_OUTCOME_SUSPENDED, pb.Outcome_OUTCOME_CONFIGURED)
+	searches := startOutcomeSearches(ctx, cluster, firstIndex, endTimeMs, pb.Outcome_OUTCOME_SUSPENDED,
+		pb.Outcome_OUTCOME_CONFIGURED)
 	refusals := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_REFUSED, FirstTimeMs: firstTimeMs, EndTimeMs: endTimeMs}
-	configurations := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_CONFIGURED, FirstTimeMs: firstAdmissionTimeMs, EndTimeMs: endTimeMs}
+	configurations := &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_CONFIGURED, FirstTimeMs: firstAdmissionTimeMs,
+		EndTimeMs: endTimeMs}
 	searches = append(searches, startSearch(ctx, cluster, configurations, 0), startSearch(ctx, cluster, refusals, 0))
 	for _, search := range searches {
 		for found, err := range search {

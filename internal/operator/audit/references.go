@@ -158,14 +158,17 @@ func listWithdrawalSearches(authorization *verify.Decision) []*pb.SearchRequest 
 	endTimeMs := authorization.GetExecuteBy().UnixMilli() + 1
 	// Ledger time can decrease, so the entries after the authorization have no lower bound of time.
 	searches := []*pb.SearchRequest{
-		{Query: &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_SUSPENDED, EndTimeMs: endTimeMs}, FirstIndex: authorization.Index},
-		{Query: &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_CONFIGURED, EndTimeMs: endTimeMs}, FirstIndex: authorization.Index},
+		{Query: &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_SUSPENDED, EndTimeMs: endTimeMs},
+			FirstIndex: authorization.Index},
+		{Query: &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_CONFIGURED, EndTimeMs: endTimeMs},
+			FirstIndex: authorization.Index},
 	}
 	// Operators may have changed the configuration between the admission of a proposal and its commit.
 	if signed := authorization.Entry.GetDecision().GetSignedProposal(); signed != nil {
 		firstTimeMs := max(signed.GetExpiresAtMs()-authorization.Configuration.Parameters.GetMaxProposalLifetimeMs(), 0)
 		searches = append(searches, &pb.SearchRequest{
-			Query:      &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_CONFIGURED, FirstTimeMs: firstTimeMs, EndTimeMs: endTimeMs},
+			Query: &pb.SearchQuery{Outcome: pb.Outcome_OUTCOME_CONFIGURED, FirstTimeMs: firstTimeMs,
+				EndTimeMs: endTimeMs},
 			FirstIndex: authorization.Entry.GetConfiguration().GetEntryIndex(),
 		})
 	}
@@ -173,7 +176,9 @@ func listWithdrawalSearches(authorization *verify.Decision) []*pb.SearchRequest 
 }
 
 // fetchWithdrawal returns the denial that a suspension or a revocation before the execute-by time causes, or nil.
-func fetchWithdrawal(ctx context.Context, cluster *client.Client, authorization *verify.Decision) (*pb.ClaimRecord, error) {
+func fetchWithdrawal(
+	ctx context.Context, cluster *client.Client, authorization *verify.Decision,
+) (*pb.ClaimRecord, error) {
 	var searches []searchResults
 	for _, request := range listWithdrawalSearches(authorization) {
 		searches = append(searches, startSearch(ctx, cluster, request.GetQuery(), request.GetFirstIndex()))
@@ -191,7 +196,9 @@ func fetchWithdrawal(ctx context.Context, cluster *client.Client, authorization 
 }
 
 // findWithdrawal is fetchWithdrawal for entries, the results of listWithdrawalSearches.
-func findWithdrawal(ctx context.Context, cluster *client.Client, authorization *verify.Decision, entries []*pb.Entry) (*pb.ClaimRecord, error) {
+func findWithdrawal(
+	ctx context.Context, cluster *client.Client, authorization *verify.Decision, entries []*pb.Entry,
+) (*pb.ClaimRecord, error) {
 	if len(entries) == 0 {
 		return nil, nil
 	}

@@ -31,7 +31,8 @@ func TestSuspensionSelectsOnlyTheCommitsOfItsDomain(t *testing.T) {
 	commit := &verify.Decision{Outcome: pb.Outcome_OUTCOME_COMMITTED, Configuration: log, Entry: &pb.Entry{Decision: &pb.Decision{Domain: "firewall"}}}
 	for domain, expected := range map[string]bool{"firewall": true, "access": false} {
 		action := &pb.Action{Body: &pb.Action_Suspension{Suspension: &pb.Suspension{Domain: domain}}}
-		suspension := &verify.Decision{Index: 1, Outcome: pb.Outcome_OUTCOME_SUSPENDED, Entry: &pb.Entry{Index: 1, Governance: &pb.Governance{Action: action}}}
+		suspension := &verify.Decision{Index: 1, Outcome: pb.Outcome_OUTCOME_SUSPENDED,
+			Entry: &pb.Entry{Index: 1, Governance: &pb.Governance{Action: action}}}
 		entries := selectGovernanceEntries([]*verify.Decision{suspension}, commit)
 		if _, index := ledger.FindWithdrawal(log, commit.Entry, entries, true); index != nil != expected {
 			t.Errorf("the commit is withdrawn = %t by a suspension of %s, expected %t", !expected, domain, expected)

@@ -178,7 +178,8 @@ func (s *Server) searchLog(ctx context.Context, request *http.Request) (any, err
 		}
 		var approvalErr error
 		if result.ApprovalIndex, approvalErr = audit.FindFirstApproval(ctx, s.cluster, query, *firstIndex); approvalErr != nil {
-			result.Gap, result.SearchGap = joinGaps(result.Gap, approvalErr.Error()), joinGaps(result.SearchGap, approvalErr.Error())
+			result.Gap, result.SearchGap = joinGaps(result.Gap, approvalErr.Error()), joinGaps(result.SearchGap,
+				approvalErr.Error())
 		}
 	}
 	return result, err

@@ -56,7 +56,8 @@ func TestSearchMarksEachCommitThatASuspensionWithdraws(t *testing.T) {
 			if slices.Contains(marks, markUnknown) {
 				unknownCount++
 			} else if slices.Contains(marks, markWithdrawn) != (row.Index != applied.Index) {
-				t.Fatalf("entry %d has the marks %q, expected only the applied entry not to be withdrawn", row.Index, marks)
+				t.Fatalf("entry %d has the marks %q, expected only the applied entry not to be withdrawn", row.Index,
+					marks)
 			}
 		}
 		t.Logf("%d rows are unknown", unknownCount)
@@ -81,7 +82,8 @@ func TestCommitWhoseStateCannotBeFetchedIsMarkedAsUnknown(t *testing.T) {
 
 func TestInvalidIndexesOfRowsAreRefused(t *testing.T) {
 	for _, query := range []string{"index=a", "index=2&index=1", strings.Repeat("index=1&", rowsPerPage+1)} {
-		_, err := new(Server).getRows(t.Context(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/api/rows?"+query, nil))
+		_, err := new(Server).getRows(t.Context(), httptest.NewRequestWithContext(t.Context(), http.MethodGet,
+			"/api/rows?"+query, nil))
 		require.ErrorIs(t, err, errInvalidRequest)
 	}
 }

@@ -214,7 +214,10 @@ func TestLongCallerDisplacesNoColumn(t *testing.T) {
 	t.Parallel()
 	b := startBrowserFixture(t)
 	const caller = "github:repo:acme/payments-infra:ref:refs/heads/main:environment:production"
-	b.submitExample(t, "commit", func(request *client.Request) { request.Caller, request.IdempotencyKey = caller, "second" })
+	b.submitExample(t, "commit", func(request *client.Request) {
+		request.Caller, request.IdempotencyKey = caller,
+			"second"
+	})
 	b.runSteps(chromedp.EmulateViewport(1280, 800))
 	b.waitUntil(fmt.Sprintf(`document.querySelector('.entries [title^=%q]')`, caller))
 	b.saveScreenshot("caller")

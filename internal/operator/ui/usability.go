@@ -21,7 +21,8 @@ type datedUsability struct {
 	fetchedAt time.Time
 }
 
-// fetchUsabilityMarks returns the marks that no entry names: expiries, and withdrawals by a suspension, a revocation or a refusal.
+// fetchUsabilityMarks returns the marks that no entry names: expiries, and withdrawals by a suspension, a revocation or
+// a refusal.
 // An authorization whose state is not known gets markUnknown, so that no list shows it as usable.
 func (s *Server) fetchUsabilityMarks(ctx context.Context, decisions []*verify.Decision) (marks []mark, err error) {
 	authorizations := slices.DeleteFunc(slices.Clone(decisions), func(decision *verify.Decision) bool { return !audit.IsAuthorization(decision) })
