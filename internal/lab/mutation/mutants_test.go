@@ -329,7 +329,7 @@ var mutants = []mutant{
 	},
 	{
 		"safety file before a vote",
-		[]patch{{"internal/server/replica/safety.go", "file.Save(effect.FileState) }, finishWrite)", "file.Save(effect.FileState) }, func() {})\n\t\tfinishWrite()"}},
+		[]patch{{"internal/server/replica/safety.go", "effect.FileState, finishWrite)", "effect.FileState, func() {})\n\t\tfinishWrite()"}},
 		simPackage, "TestEveryVoteAndAcknowledgementIsDurable", "but its safety file has",
 	},
 	{

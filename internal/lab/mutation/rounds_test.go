@@ -36,5 +36,10 @@ func init() {
 			[]patch{{"internal/protocol/consensus/preverifier.go", "if err == nil {", "if err == nil || true {"}},
 			consensusPackage, "TestPreverifierVouchesForNoForgedCertificate", "is true, expected false",
 		},
+		{
+			"a vote awaits the prepared write of its safety file",
+			[]patch{{"internal/server/replica/safetywriter.go", "case latest.isComplete:", "case true:"}},
+			"./internal/server/replica", "TestSafetyWriterSavesARepeatedStateOnce", "counts as saved before its write",
+		},
 	}...)
 }

@@ -81,6 +81,7 @@ func (c *Core) adoptQuorumCertificate(certified certifiedBlock) {
 		if certifiedView.term == c.term {
 			c.timeoutCertificate = nil
 			c.recordProgress(certifiedView)
+			c.prepareSafetyFile()
 		}
 	}
 	c.certifyNode(certified)

@@ -45,6 +45,9 @@ type Persist struct {
 	MaySign bool
 }
 
+// PrepareSafetyFile announces the likely FileState of the next Persist. The host may start to write it to the safety file.
+type PrepareSafetyFile struct{ FileState *pb.SafetyState }
+
 // BuildPayload asks for a call of Core.Propose, before any other event, with at most MaxPayloadBytes.
 type BuildPayload struct{ Round uint64 }
 
@@ -89,20 +92,21 @@ var ErrDiverged = errors.New("the local checkpoint differs from the certified on
 // ErrForked means that a quorum has finalized a chain without a block that the replica has finalized.
 var ErrForked = errors.New("a quorum has certified a second history")
 
-func (Halt) isEffect()            {}
-func (Send) isEffect()            {}
-func (Broadcast) isEffect()       {}
-func (SendBlocks) isEffect()      {}
-func (StoreBlock) isEffect()      {}
-func (Persist) isEffect()         {}
-func (BuildPayload) isEffect()    {}
-func (Execute) isEffect()         {}
-func (Finalize) isEffect()        {}
-func (RollBack) isEffect()        {}
-func (Certify) isEffect()         {}
-func (EnterTerm) isEffect()       {}
-func (PrefetchBlocks) isEffect()  {}
-func (RequestSnapshot) isEffect() {}
+func (Halt) isEffect()              {}
+func (Send) isEffect()              {}
+func (Broadcast) isEffect()         {}
+func (SendBlocks) isEffect()        {}
+func (StoreBlock) isEffect()        {}
+func (Persist) isEffect()           {}
+func (PrepareSafetyFile) isEffect() {}
+func (BuildPayload) isEffect()      {}
+func (Execute) isEffect()           {}
+func (Finalize) isEffect()          {}
+func (RollBack) isEffect()          {}
+func (Certify) isEffect()           {}
+func (EnterTerm) isEffect()         {}
+func (PrefetchBlocks) isEffect()    {}
+func (RequestSnapshot) isEffect()   {}
 
 // TakeEffects removes the pending effects in the order in which the host must apply them.
 // The loop body may call the Core; the iteration includes the resulting effects.

@@ -178,3 +178,33 @@ func TestLookaheadOfAnEarlierBlockOrOfTheEndOfTheEpochIsNotUsed(t *testing.T) {
 		})
 	}
 }
+
+// announceCertificate has the replica expect a block, and then delivers the certificate of block ahead of it.
+func (r *scriptedReplica) announceCertificate(block *pb.Block) {
+	r.core.Tick(r.now, Demand{HasWork: true, ExpectsBlock: true})
+	r.core.HandleMessage(r.now, 1, wrapUpdate(&pb.CertificateSet{HighestCertificate: r.certifyBlock(block)}, nil))
+}
+
+func TestEarlyCertificatePreparesTheFileStateOfTheNextVote(t *testing.T) {
+	r, chain := newVotingReplica(t, 4)
+	r.announceCertificate(chain[3])
+	var prepared *pb.SafetyState
+	for effect := range r.core.TakeEffects() {
+		prepared = effect.(PrepareSafetyFile).FileState
+		break
+	}
+	if r.requireVote(true, r.buildBlock(chain[3], 1, ""), nil); !proto.Equal(prepared, r.fileState) {
+		t.Errorf("the prepared state is {%v}, expected {%v}", prepared, r.fileState)
+	}
+}
+
+// The prepared state has the view of the next vote, but not its block.
+func TestVoteAfterAPreparedFileAwaitsTheWriteOfItsBlock(t *testing.T) {
+	r, chain := newVotingReplica(t, 4)
+	r.announceCertificate(chain[3])
+	r.runTick()
+	r.runTick()
+	r.defersSync, r.effectNames = true, nil
+	r.requireVote(false, r.buildBlock(chain[3], 1, ""), nil)
+	r.requireEffects("StoreBlock", "Persist")
+}

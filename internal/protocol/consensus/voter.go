@@ -20,9 +20,10 @@ const maxWaitingProposals = 8
 type voter struct {
 	// votedView is the highest view in which the replica has voted, or may have voted before it started.
 	votedView view
-	// reservedView is the highest view that the stored state names ahead of a vote; see reserveVote. The write with
-	// reservedToken has the block of that view. The token is 0 once that write has completed.
-	reservedView  view
+	// reservedView is the highest view that the stored state names ahead of a vote; see reserveVote.
+	reservedView view
+	// reservedToken is the running write that has the block reservedID and its view, or 0.
+	reservedID    signing.Digest
 	reservedToken uint64
 	// proposedView is the view of the latest verified proposal. Only the first proposal of a view counts.
 	proposedView view
@@ -138,17 +139,32 @@ func (c *Core) storeWaitingProposals() {
 // voting in that view; the vote itself still needs the comparison of the checkpoint and the voting rule.
 func (c *Core) reserveVote(proposal waitingProposal, parent *blockNode) {
 	header := proposal.block.GetHeader()
-	isNewView := getView(header).isAfter(c.getStoredView())
-	if !isNewView || header.GetRound() < firstCheckpointRound || !c.isNextExecution(parent) || c.isTermAbandoned() {
+	isNew := getView(header).isAfter(c.voter.votedView) && c.voter.reservedID != proposal.id
+	if !isNew || c.voter.reservedView.isAfter(getView(header)) || header.GetRound() < firstCheckpointRound {
 		return
 	}
-	// These votes need more than this write: a new safety file, or the last snapshot of the epoch.
-	if !c.recovery.isComplete || !c.recovery.file.hasAllVotes() || header.GetCheckpoint().GetEpochEnd() != nil {
+	// A vote on the end of the epoch also needs its last snapshot.
+	if !c.canReserveView() || !c.isNextExecution(parent) || header.GetCheckpoint().GetEpochEnd() != nil {
 		return
 	}
 	c.storeBlock(proposal.id, proposal.block, parent)
-	c.voter.reservedView = getView(header)
+	c.voter.reservedView, c.voter.reservedID = getView(header), proposal.id
 	c.voter.reservedToken = c.persistState()
+}
+
+// prepareSafetyFile follows a new certificate of the current term. The safety state names no block, so a follower that
+// has voted for the certified one knows the state of its next vote, and can write the file before the proposal arrives.
+func (c *Core) prepareSafetyFile() {
+	hasVoted := c.voter.vote != nil && c.voter.votedID == c.highest.id
+	if hasVoted && c.demand.ExpectsBlock && !c.isLeader() && c.canReserveView() {
+		c.voter.reservedView = c.getNextView()
+		c.emitEffect(PrepareSafetyFile{c.GetSafetyState()})
+	}
+}
+
+// canReserveView reports false without a safety file, because only a vote may create one.
+func (c *Core) canReserveView() bool {
+	return c.recovery.isComplete && c.recovery.file.hasAllVotes() && !c.isTermAbandoned()
 }
 
 // getStoredView returns the view up to which a restarted replica must not vote.
@@ -165,7 +181,7 @@ func (c *Core) advanceVoter() {
 		return
 	}
 	c.voter.votedView, c.voter.votedID, c.voter.vote = node.getView(), node.id, nil
-	if c.voter.reservedToken != 0 && c.voter.reservedView == node.getView() {
+	if c.voter.reservedToken != 0 && c.voter.reservedID == node.id {
 		c.voter.token = c.voter.reservedToken
 		return
 	}

@@ -94,6 +94,8 @@ func (r *Replica) applyEffects() (hasExecuted bool) {
 			r.executor.AddProposed(effect.ID, effect.Block)
 		case consensus.Persist:
 			r.persistState(effect)
+		case consensus.PrepareSafetyFile:
+			r.safetyWriter.saveState(r.config.SafetyFile, effect.FileState, func() {})
 		case consensus.BuildPayload:
 			r.rounds.recordProposal(r.environment.GetElapsed(), r.core.Propose(r.mempool.BuildPayload(effect.Round)))
 		case consensus.Execute:

@@ -59,7 +59,7 @@ func (r *Replica) runWhenPersisted(effect consensus.Persist, callback func()) {
 	}
 	switch file := r.config.SafetyFile; {
 	case effect.FileState != nil:
-		r.safetyWriter.runWrite(func() error { return file.Save(effect.FileState) }, finishWrite)
+		r.safetyWriter.saveState(file, effect.FileState, finishWrite)
 	case effect.MaySign:
 		r.safetyWriter.runWrite(file.Discard, finishWrite)
 	default:

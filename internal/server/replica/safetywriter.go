@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/server/trace"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // StalledSafetyFileTime is the duration of an operation on the safety file beyond which its disk counts as stalled.
@@ -16,7 +19,8 @@ const StalledSafetyFileTime = 5 * time.Second
 // so at most one waits, however long the disk stalls.
 type safetyWriter struct {
 	environment *environment.Environment
-	waiting     *safetyWrite
+	// latest is the last write that was requested. It may be waiting, running or complete.
+	latest, waiting *safetyWrite
 	// isWriting remains set after a failure, which ends the replica.
 	isWriting bool
 	startedAt time.Duration
@@ -25,11 +29,28 @@ type safetyWriter struct {
 type safetyWrite struct {
 	write func() error
 	done  func()
+	// state is set by saveState.
+	state      *pb.SafetyState
+	isComplete bool
+}
+
+// saveState is runWrite for file.Save. If the latest write has the same state, done replaces its callback instead.
+func (w *safetyWriter) saveState(file SafetyFile, state *pb.SafetyState, done func()) {
+	switch latest := w.latest; {
+	case latest == nil || !proto.Equal(latest.state, state):
+		w.runWrite(func() error { return file.Save(state) }, done)
+		w.latest.state = state
+	case latest.isComplete:
+		done()
+	default:
+		latest.done = done
+	}
 }
 
 // runWrite calls done after write has succeeded. It calls neither if another write replaces this one before its start.
 func (w *safetyWriter) runWrite(write func() error, done func()) {
-	w.waiting = &safetyWrite{write, done}
+	w.latest = &safetyWrite{write: write, done: done}
+	w.waiting = w.latest
 	w.startWrite()
 }
 
@@ -41,7 +62,7 @@ func (w *safetyWriter) startWrite() {
 	w.waiting, w.isWriting, w.startedAt = nil, true, w.environment.GetElapsed()
 	w.environment.RunWrite(runloop.PoolOrdering, "watermark_directory", next.write, func() {
 		w.environment.RecordStepSince(trace.VoterSafetySync, w.startedAt)
-		w.isWriting = false
+		w.isWriting, next.isComplete = false, true
 		w.startWrite()
 		next.done()
 	})
