@@ -146,6 +146,9 @@ func TestManualLeadsFromObservationToAnEnforcedCommit(t *testing.T) {
 	requireOutput(10, "declog gate observed.json --proposal traffic/0.json $C", "authorizes nothing")
 	s.requireExit(0, blocks[3])
 	requireOutput(1, "declog sample votes firewall $C --output votes.csv", "680 of the 680 sampled observations have no label")
+	s.requireExit(0, "mv D/client/sample-secrets secrets")
+	requireOutput(1, "declog sample export firewall other $C", "missing secret: copy D/client/sample-secrets/")
+	s.requireExit(0, "mv secrets D/client/sample-secrets")
 	s.enterLabels()
 	requireOutput(0, blocks[4], "recorded 680 labels")
 	s.requireExit(0, blocks[5])
@@ -153,6 +156,8 @@ func TestManualLeadsFromObservationToAnEnforcedCommit(t *testing.T) {
 		t.Errorf("the cases took %d model calls, expected one for each of %d cases and %d agents", callCount, changeCount, agentCount)
 	}
 	requireOutput(0, blocks[6], "committed: entry")
+	// The profile has published the secret.
+	s.requireExit(0, "rm -r D/client/sample-secrets && declog sample votes firewall $C --output again.csv && cmp votes.csv again.csv")
 	requireOutput(10, "declog gate observed.json --proposal traffic/0.json $C", "authorizes nothing")
 	s.requireExit(3, "declog submit traffic/1.json $C --idempotency-key enforced")
 	s.requireExit(0, "declog explain 1 $C && declog audit $C")

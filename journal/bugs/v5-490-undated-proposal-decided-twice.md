@@ -10,4 +10,7 @@ That breaks the promise that no proposal is decided twice. The second decision i
 **Why it stays.** A refusal avoids it, so it is no limit. But from the first deletion on, that refusal would keep every undated change without a domain from the operators. A digest of each such proposal would have to outlast retention, without a bound.
 Both designs are in V5-49, and no other was tried.
 
+**What a refusal needs.** A gateway's key must be equal in all instances and retries of a call, because they find each other's proposal by it, so it cannot have a time.
+Refusing undated proposals would therefore stop each gateway call that has no attestation from escalating. The gateway first needs another identity for its retries, such as an execution ID in the proposal, which V5-491 needs too.
+
 **Test.** `TestUndatedEscalationIsNotDecidedAgainAfterRetention`, an expected failure. A fix by refusal must also change the last check of `TestUndatedProposalThatCanCommitIsRefusedAfterADeletion`.
