@@ -21,7 +21,6 @@ const (
 	trafficPull
 	trafficRationaleBundle
 	trafficRationaleShard
-	trafficRationalePoll
 	trafficBlock
 	trafficCertificate
 	trafficBallot
@@ -34,7 +33,7 @@ const (
 
 var (
 	trafficNames = [trafficKindCount]string{
-		"bundle_push", "shard_push", "pull", "rationale_bundle", "rationale_shard", "rationale_poll",
+		"bundle_push", "shard_push", "pull", "rationale_bundle", "rationale_shard",
 		"block", "certificate", "ballot", "other_consensus", "load_report", "repair", "other",
 	}
 	// trafficCounters outlive the Transport of each epoch.
@@ -54,12 +53,12 @@ func classifyMessage(message *pb.PeerMessage) trafficKind {
 	case *pb.PeerMessage_Evidence:
 		return classifyPushes(body.Evidence.GetPushBatch())
 	case *pb.PeerMessage_Rationale:
-		if offer := body.Rationale.GetOffer(); len(offer.GetPacked()) > 0 {
+		if push := body.Rationale.GetPush(); len(push.GetPacked()) > 0 {
 			return trafficRationaleBundle
-		} else if offer.GetShard() != nil {
+		} else if push != nil {
 			return trafficRationaleShard
 		}
-		return trafficRationalePoll
+		return trafficRepair
 	case *pb.PeerMessage_Consensus:
 		switch body.Consensus.GetBody().(type) {
 		case *pb.ConsensusMessage_Proposal:

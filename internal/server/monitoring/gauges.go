@@ -73,7 +73,7 @@ func (s sink) sendReplica(status *pb.GetStatusResponse) {
 	s.send("clock_skew_seconds", "The host's time minus ledger time, which trails by up to a heartbeat.", time.Since(time.UnixMilli(status.GetLedgerTimeMs())).Seconds(), nil)
 	s.send("proposals_pending", "Ordered proposals without a decision.", float64(status.GetPendingProposals()), nil)
 	s.send("judge_calls_total", "Calls of this validator's judge.", float64(status.GetUsage().GetJudgeCalls()), nil)
-	s.send("omitted_rationales_total", "Votes of this validator that lack the rationale which its judge gave.", float64(status.GetUsage().GetOmittedRationales()), nil)
+	s.send("truncated_rationales_total", "Rationales of this validator that it has truncated.", float64(status.GetUsage().GetTruncatedRationales()), nil)
 	s.send("history_complete", "Whether the validator holds all its entries, blocks and shards.", convertBool(status.GetHistoryComplete()), nil)
 	s.send("missing_shards", "Entries whose shard the validator has yet to obtain.", float64(status.GetMissingShards()), nil)
 }

@@ -5,9 +5,7 @@ import (
 	"crypto/sha256"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
-	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -20,25 +18,15 @@ const (
 	headerBytes = 1 + len(signing.Digest{})
 )
 
-func packBundle(rationales []storage.QueuedRationale) (packed []byte, heights *pb.RationaleHeights) {
-	sections := [][]byte{{formatByte}, nil}
-	for _, queued := range rationales {
-		added := &pb.RationaleHeights{Signed: &pb.IndexRange{First: queued.Height, End: queued.Height + 1}}
-		if queued.IsConverted {
-			added.Signed, added.Converted = nil, added.Signed
-		}
-		sections, heights = append(sections, queued.Ciphertext), format.JoinRationaleHeights(heights, added)
-	}
+// packBundle takes nil as the heights of a batch with votes, whose ballot tells a reader its root.
+func packBundle(ciphertexts [][]byte, heights *pb.RationaleHeights) []byte {
 	digest := sha256.Sum256(signing.Marshal(heights))
-	sections[1] = digest[:]
-	return bytes.Join(sections, nil), heights
+	return bytes.Join(append([][]byte{{formatByte}, digest[:]}, ciphertexts...), nil)
 }
 
 func getCiphertexts(packed []byte) []byte { return packed[min(headerBytes, len(packed)):] }
 
 func getShardRoot(bundle *pb.RationaleBundle) []byte { return bundle.GetEncoding().GetShardRoot() }
-
-func hasSameRoot(a, b *pb.RationaleBundle) bool { return bytes.Equal(getShardRoot(a), getShardRoot(b)) }
 
 // newCoder returns the erasure code of the committee's evidence.
 func newCoder(log *genesis.Log) *erasure.Coder {

@@ -1,9 +1,9 @@
-// Package rationale makes the free text behind votes durable before those votes are sent.
+// Package rationale makes the free text behind votes durable before those votes count.
 //
 // A validator encrypts each text with a key that only the proposal's evidence yields, so the redaction of that evidence
-// also ends access to the text. Its Disperser erasure-codes the queued texts as one bundle, each validator's Holder
-// stores a shard and acknowledges it to the ledger, and packages evidence and archive treat a durable bundle like evidence.
-// A Finder reads a text back. docs/internals/rationales.md has the formats and the limits.
+// also ends access to the text. Its Author erasure-codes the texts of a ballot as one batch, and each validator's Holder
+// stores a shard and acknowledges it to the ledger. Packages evidence and archive treat a durable batch, or bundle, like
+// evidence. A Finder reads a text back. docs/internals/rationales.md has the formats and the limits.
 package rationale
 
 import (
@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// MaxTextBytes is the length beyond which a judge's rationale is not stored.
+	// MaxTextBytes is the length beyond which a judge's rationale is truncated.
 	MaxTextBytes = 64 << 10
 	// A ciphertext is tag (8) | length (4) | nonce (8) | the text's frame, encrypted with AES-256 in counter mode.
 	tagBytes, nonceOffset, ciphertextHeaderBytes = 8, 12, 20

@@ -3,226 +3,236 @@ package rationale
 import (
 	"fmt"
 	"slices"
-	"sort"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
-	"github.com/pilgrim-cloud/declog/internal/server/environment"
-	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const (
-	// acknowledgementFramingBytes bounds the tag and the length of an element of pb.RationaleAcknowledgements.
-	acknowledgementFramingBytes = 4
+	// maxLoopCheckBytes is the size up to which a push is verified on the loop, where it waits behind no evidence.
+	maxLoopCheckBytes = 32 << 10
+	// maxAcknowledgedHeights bounds the blocks whose batches one ballot acknowledges.
+	maxAcknowledgedHeights = 16
 )
 
-// Outbox sends this validator's ballots.
-type Outbox interface {
-	// RequestBallot makes sure that queued content is sent.
-	RequestBallot()
-	// IsSettled reports whether the ballot with this sequence was finalized or given up.
-	IsSettled(sequence uint64) bool
-}
-
-// HolderConfig holds the dependencies of a Holder.
-type HolderConfig struct {
-	*environment.Environment
-	Speculative *execution.SpeculativeLedger
-	Finalized   *execution.FinalizedLedger
-	Syncer      *environment.Syncer
-	Outbox      Outbox
-	Send        SendFunc
-	// IsParticipating reports whether the replica may send ballots.
-	IsParticipating func() bool
-}
-
-// Holder stores this validator's shards of all authors' bundles, and acknowledges each in a ballot after its sync.
-// It tracks only the latest bundle of each author:
+// Holder stores this validator's shards of all authors' batches, and acknowledges their positions in its ballots.
+// A push and the block with its announcement may arrive in either order. Methods are called on the loop.
 //
-//	Progress  Condition
-//	MISSING   no shard was appended within the evidence timeout
-//	STORED    a shard with a valid proof is appended
-//	CHECKED   the shard was derived from content that codes to the root, so every set of shards restores the bundle
-//	DURABLE   it is the author's last bundle in the finalized ledger
+// Invariants:
+//
+//  1. It acknowledges a position only after the sync of a shard with a valid proof for the announced root and size.
+//  2. It reports a check only if it has coded the whole batch to that root, so that every set of shards restores it.
+//  3. It acknowledges a shard for at most the evidence timeout, long before the store may evict one that is unordered.
+//  4. The pushes of a peer that do not become durable are bounded by its pushQuota.
 type Holder struct {
-	config HolderConfig
+	config Config
 	coder  *erasure.Coder
-	// authors is indexed like Log.ListPeers.
-	authors []author
-	// handledHeight is the finalized height at the latest HandleFinalized.
-	handledHeight uint64
-}
-
-type author struct {
-	name   string
-	budget budget
-	// held is nil unless a shard awaits the durability of its bundle.
-	held        *heldShard
-	isVerifying bool
+	quotas []pushQuota
+	shards map[signing.Digest]heldShard
+	// expiries has an element for each stored push, oldest first.
+	expiries []shardExpiry
+	// announcements has the batches of the unfinalized blocks, and those that are pending in the finalized ledger.
+	announcements []announcement
 }
 
 type heldShard struct {
-	bundle    *pb.RationaleBundle
-	isChecked bool
-	// syncNumber is the sync that makes the shard durable, and sentSequence the latest ballot that acknowledged it.
-	syncNumber, sentSequence uint64
-	// expiresAt ends the acknowledgements long before the store may evict a shard that the ledger does not count on.
+	packedSize, syncNumber uint64
+	isChecked              bool
+	expiresAt              time.Duration
+}
+
+type shardExpiry struct {
+	root      signing.Digest
 	expiresAt time.Duration
 }
 
-// NewHolder returns a Holder, whose methods are called on the loop.
-func NewHolder(config HolderConfig) *Holder {
-	h := &Holder{config: config, coder: newCoder(config.Log)}
-	for _, validator := range config.Log.ListPeers() {
-		h.authors = append(h.authors, author{name: validator.GetName()})
-	}
-	return h
+type announcement struct {
+	ledger.OrderedRationales
+	// sentSequence is the latest ballot with the acknowledgement, or 0. isCheckSent is set if that had the check.
+	sentSequence uint64
+	isCheckSent  bool
 }
 
-func (h *Holder) sendReply(peer int, bundle *pb.RationaleBundle, progress pb.RationaleProgress) {
-	h.config.Send(peer, &pb.RationaleMessage{Body: &pb.RationaleMessage_Reply{Reply: &pb.RationaleReply{ShardRoot: getShardRoot(bundle), Progress: progress}}})
-}
-
-func (h *Holder) getBudgetClock() budgetClock {
-	return budgetClock{elapsed: h.config.GetElapsed(), logSize: h.config.Finalized.GetCheckpoint().GetLogSize(), oldLogSize: h.config.Speculative.GetOldHistory().LogSize}
-}
-
-// HandleOffer stores the data of an offer, or answers a poll. It asks for no data that it would refuse.
-func (h *Holder) HandleOffer(peer int, offer *pb.RationaleOffer) {
-	sender, offered := &h.authors[peer], offer.GetBundle()
-	if !ledger.IsValidRationaleEncoding(offered.GetEncoding()) || sender.isVerifying {
-		return
-	}
-	last := h.config.Speculative.GetLastRationaleBundle(sender.name)
-	isPoll, isHeld := offer.GetShard() == nil && len(offer.GetPacked()) == 0, sender.held != nil && hasSameRoot(sender.held.bundle, offered)
-	_, hasCapacity := h.config.Speculative.GetNextRationaleNumber(sender.name)
-	charged, isWithinBudget := sender.budget.chargeBundle(offered, h.getBudgetClock())
-	switch {
-	case isPoll && hasSameRoot(last, offered):
-		if last.GetHeight() <= h.config.Finalized.GetHeight() {
-			h.sendReply(peer, offered, pb.RationaleProgress_RATIONALE_PROGRESS_DURABLE)
-		}
-	case isHeld && sender.held.isChecked:
-		h.sendReply(peer, offered, pb.RationaleProgress_RATIONALE_PROGRESS_CHECKED)
-	case isHeld && len(offer.GetPacked()) == 0:
-		h.sendReply(peer, offered, pb.RationaleProgress_RATIONALE_PROGRESS_STORED)
-	case !hasCapacity || !h.config.IsParticipating() || h.config.Finalized.IsCutOff():
-	case !isWithinBudget:
-		h.sendReply(peer, offered, pb.RationaleProgress_RATIONALE_PROGRESS_OVER_BUDGET)
-	case isPoll:
-		h.sendReply(peer, offered, pb.RationaleProgress_RATIONALE_PROGRESS_MISSING)
-	default:
-		sender.budget = charged
-		h.storeShard(sender, offer)
+// NewHolder returns a Holder without shards. Those of an earlier run are not acknowledged again.
+func NewHolder(config Config) *Holder {
+	return &Holder{
+		config: config, coder: newCoder(config.Log), shards: map[signing.Digest]heldShard{},
+		quotas: make([]pushQuota, config.Log.Committee.GetSize()),
 	}
 }
 
-func (h *Holder) storeShard(sender *author, offer *pb.RationaleOffer) {
-	sender.isVerifying = true
-	held := &heldShard{bundle: &pb.RationaleBundle{}, isChecked: len(offer.GetPacked()) > 0}
+// HandlePush verifies and stores the push of a member.
+func (h *Holder) HandlePush(author int, push *pb.RationalePush) {
 	var shard *pb.Shard
-	var err error
-	h.config.Scheduler.RunJob(runloop.PoolEvidence, func() {
-		// The copy drops unknown fields, with which a liar could enlarge this validator's ballot.
-		if err = signing.Unmarshal(signing.Marshal(offer.GetBundle()), held.bundle); err == nil {
-			shard, err = h.verifyOffer(offer)
+	err := h.admitPush(author, push)
+	finishPush := func() {
+		if err != nil {
+			h.config.Logger.Debug("dropped a push of rationales", "author", author, "error", err)
+		} else {
+			h.storeShard(shard, push.GetEncoding().GetPackedSize(), len(push.GetPacked()) > 0)
 		}
-	}, func() {
-		if sender.isVerifying = false; err != nil {
-			h.config.Logger.Debug("dropped an offer of rationales", "author", sender.name, "error", err)
-			return
+	}
+	switch {
+	case err != nil:
+		finishPush()
+	case len(push.GetPacked())+len(push.GetShardData()) <= maxLoopCheckBytes:
+		shard, err = h.verifyPush(push)
+		finishPush()
+	default:
+		h.config.Scheduler.RunJob(runloop.PoolVerdict, func() { shard, err = h.verifyPush(push) }, finishPush)
+	}
+}
+
+func (h *Holder) admitPush(author int, push *pb.RationalePush) error {
+	encoding := push.GetEncoding()
+	if !ledger.IsValidRationaleEncoding(encoding) {
+		return fmt.Errorf("the encoding has a shard_root of %d bytes and the packed_size %d, expected %d and 1 to %d",
+			len(encoding.GetShardRoot()), encoding.GetPackedSize(), len(signing.Digest{}), ledger.MaxRationaleBundleBytes)
+	}
+	size, dataSize := encoding.GetPackedSize(), len(push.GetPacked())+len(push.GetShardData())
+	if uint64(dataSize) > size {
+		return fmt.Errorf("the push has %d bytes, expected at most the packed_size %d", dataSize, size)
+	}
+	if !h.quotas[author].chargePush(size, h.config.GetElapsed()) {
+		return fmt.Errorf("the packed_size %d exceeds the quota of %d bytes that are not durable", size, maxPushQuotaBytes)
+	}
+	return nil
+}
+
+// verifyPush returns this validator's shard. It is safe for concurrent use.
+func (h *Holder) verifyPush(push *pb.RationalePush) (*pb.Shard, error) {
+	encoding, packed, self := push.GetEncoding(), push.GetPacked(), h.config.Self
+	if len(packed) == 0 {
+		shard := &pb.Shard{
+			ShardRoot: encoding.GetShardRoot(), Index: uint32(self), Data: push.GetShardData(), Proof: push.GetShardProof(),
 		}
-		h.config.Store.AppendShard(shard)
-		held.bundle.Author, held.syncNumber = sender.name, h.config.Syncer.GetNextSyncNumber()
-		held.expiresAt = h.config.GetElapsed() + time.Duration(h.config.Log.Parameters.GetEvidenceTimeoutMs())*time.Millisecond
-		if sender.held = held; h.needsAcknowledgement(held) {
+		return shard, h.coder.VerifyShard(encoding, shard, self)
+	}
+	if packed[0] != formatByte {
+		return nil, fmt.Errorf("packed has the format byte %#x, expected %#x", packed[0], formatByte)
+	}
+	return h.coder.DeriveShard(encoding, packed, self)
+}
+
+// storeShard keeps the check of an earlier push, because that is a property of the root.
+func (h *Holder) storeShard(shard *pb.Shard, packedSize uint64, isChecked bool) {
+	h.config.Store.AppendShard(shard)
+	root := signing.Digest(shard.GetShardRoot())
+	expiresAt := h.config.GetElapsed() + time.Duration(h.config.Log.Parameters.GetEvidenceTimeoutMs())*time.Millisecond
+	h.shards[root] = heldShard{packedSize, h.config.Syncer.GetNextSyncNumber(), isChecked || h.shards[root].isChecked, expiresAt}
+	h.expiries = append(h.expiries, shardExpiry{root, expiresAt})
+	for index := range h.announcements {
+		if h.announcements[index].ShardRoot == root {
 			h.config.Outbox.RequestBallot()
 		}
+	}
+}
+
+// HandleProposed takes the announcements of a block, which replace those of any other block at its height.
+func (h *Holder) HandleProposed(height uint64, batch *ledger.Batch) {
+	h.announcements = slices.DeleteFunc(h.announcements, func(a announcement) bool { return a.Position.Height == height })
+	for offset, announced := range batch.Rationales[:min(len(batch.Rationales), ballot.MaxBlockRationaleBatches)] {
+		if announced.Err == nil {
+			h.announcements = append(h.announcements, announcement{OrderedRationales: ledger.OrderedRationales{
+				RationaleBatch: announced.RationaleBatch, Author: announced.Author,
+				Position: ballot.Position{Height: height, Offset: uint32(offset)}, ListDigest: batch.RationalesDigest,
+			}})
+		}
+	}
+	if len(batch.Rationales) > 0 && h.HasUnsent() {
+		h.config.Outbox.RequestBallot()
+	}
+}
+
+// HandleFinalized takes the result of each finalized block.
+func (h *Holder) HandleFinalized(result *ledger.Result) {
+	for _, durable := range result.Rationales.Durable {
+		h.quotas[durable.Author].refundPush(durable.PackedSize)
+	}
+	height, hasBlock := result.Checkpoint.GetHeight(), false
+	h.announcements = slices.DeleteFunc(h.announcements, func(a announcement) bool {
+		isObsolete := a.Position.Height <= height && h.findPending(&a) == nil
+		hasBlock = hasBlock || !isObsolete && a.Position.Height == height
+		return isObsolete
 	})
+	if !hasBlock { // A replica that lags has not handled the proposal.
+		for _, admitted := range result.Rationales.Admitted {
+			h.announcements = append(h.announcements, announcement{OrderedRationales: admitted})
+		}
+	}
+	h.RequeueLost()
 }
 
-// verifyOffer runs in a job, and returns this validator's shard.
-func (h *Holder) verifyOffer(offer *pb.RationaleOffer) (*pb.Shard, error) {
-	encoding, packed := offer.GetBundle().GetEncoding(), offer.GetPacked()
-	if len(packed) == 0 {
-		shard := &pb.Shard{ShardRoot: encoding.GetShardRoot(), Index: uint32(h.config.Self), Data: offer.GetShard().GetData(), Proof: offer.GetShard().GetProof()}
-		return shard, h.coder.VerifyShard(encoding, shard, h.config.Self)
+func (h *Holder) findPending(a *announcement) *ledger.PendingRationales {
+	if pending := h.config.Ledger.FindPendingRationales(a.Position); pending != nil && pending.ListDigest == a.ListDigest {
+		return pending
 	}
-	if packed[0] != formatByte || uint64(len(packed)) != encoding.GetPackedSize() {
-		return nil, fmt.Errorf("packed has format %#x and %d bytes, expected %#x and %d", packed[0], len(packed), formatByte, encoding.GetPackedSize())
-	}
-	return h.coder.DeriveShard(encoding, packed, h.config.Self)
+	return nil
 }
 
-// needsAcknowledgement reports whether neither the ledger nor a ballot in flight has the acknowledgement of held, which may be nil.
-func (h *Holder) needsAcknowledgement(held *heldShard) bool {
-	if held == nil || !h.config.Outbox.IsSettled(held.sentSequence) {
-		return false
+// RequeueLost queues the acknowledgements whose ballots are settled, but which the ledger does not show.
+func (h *Holder) RequeueLost() {
+	self := h.config.Self
+	for index := range h.announcements {
+		a := &h.announcements[index]
+		if a.sentSequence == 0 || !h.config.Outbox.IsSettled(a.sentSequence) {
+			continue
+		}
+		if p := h.findPending(a); p == nil || !p.StoredBy.Contains(self) || a.isCheckSent && !p.CheckedBy.Contains(self) {
+			a.sentSequence, a.isCheckSent = 0, false
+		}
 	}
-	state, name := h.config.Speculative, held.bundle.GetAuthor()
-	_, hasCapacity := state.GetNextRationaleNumber(name)
-	return hasCapacity && !hasSameRoot(state.GetLastRationaleBundle(name), held.bundle) && !state.HasRationaleAcknowledgement(h.config.Self, held.bundle, held.isChecked)
+}
+
+// findUnsent returns the announced shard, and whether its acknowledgement or its check is yet to be sent.
+func (h *Holder) findUnsent(a *announcement) (shard heldShard, isUnsent bool) {
+	shard, isHeld := h.shards[a.ShardRoot]
+	return shard, isHeld && shard.packedSize == a.PackedSize && (a.sentSequence == 0 || shard.isChecked && !a.isCheckSent)
 }
 
 // HasUnsent reports whether a shard awaits its acknowledgement.
 func (h *Holder) HasUnsent() bool {
-	return slices.ContainsFunc(h.authors, func(sender author) bool { return h.needsAcknowledgement(sender.held) })
+	for index := range h.announcements {
+		if _, isUnsent := h.findUnsent(&h.announcements[index]); isUnsent {
+			return true
+		}
+	}
+	return false
 }
 
-// TakeUnsent returns the encoded acknowledgements for the ballot with this sequence, or nil.
-func (h *Holder) TakeUnsent(sequence uint64) []byte {
-	acknowledged, size := &pb.RationaleAcknowledgements{}, 0
-	for offset := range h.authors { // The start rotates, so that a full ballot starves no author.
-		peer := int((sequence + uint64(offset)) % uint64(len(h.authors)))
-		held := h.authors[peer].held
-		if !h.needsAcknowledgement(held) || !h.config.Syncer.IsSynced(held.syncNumber) {
+// TakeAcknowledgements returns Ballot.rationale_acknowledgements for the ballot with this sequence.
+func (h *Holder) TakeAcknowledgements(sequence uint64) []byte {
+	var acknowledgements []ballot.RationaleAcknowledgement
+	heightCount, height := 0, uint64(0)
+	for index := range h.announcements {
+		a := &h.announcements[index]
+		shard, isUnsent := h.findUnsent(a)
+		if !isUnsent || !h.config.Syncer.IsSynced(shard.syncNumber) {
 			continue
 		}
-		held.bundle.Number, _ = h.config.Speculative.GetNextRationaleNumber(held.bundle.GetAuthor())
-		if size += proto.Size(held.bundle) + acknowledgementFramingBytes; size > ledger.MaxRationaleAcknowledgementBytes {
-			break
+		if a.Position.Height != height {
+			if heightCount, height = heightCount+1, a.Position.Height; heightCount > maxAcknowledgedHeights {
+				break
+			}
 		}
-		if held.sentSequence = sequence; held.isChecked {
-			acknowledged.Checked = append(acknowledged.Checked, held.bundle)
-		} else {
-			acknowledged.Stored = ledger.AppendStoredAcknowledgement(acknowledged.Stored, peer, held.bundle)
-		}
+		a.sentSequence, a.isCheckSent = sequence, shard.isChecked
+		acknowledgements = append(acknowledgements, ballot.RationaleAcknowledgement{
+			Position: a.Position, ListDigest: a.ListDigest, IsChecked: shard.isChecked,
+		})
 	}
-	if size == 0 {
-		return nil
-	}
-	return signing.Marshal(acknowledged)
+	return ballot.EncodeRationaleAcknowledgements(acknowledgements)
 }
 
-// HandleFinalized takes the unsealed bundles of a ledger that has executed only finalized blocks.
-// It confirms the new ones of this validator.
-func (h *Holder) HandleFinalized(unsealed []*pb.RationaleBundle) {
-	firstNew := sort.Search(len(unsealed), func(position int) bool { return unsealed[position].GetHeight() > h.handledHeight })
-	h.handledHeight = h.config.Finalized.GetHeight()
-	for _, durable := range unsealed[firstNew:] {
-		peer := slices.IndexFunc(h.authors, func(sender author) bool { return sender.name == durable.GetAuthor() })
-		if peer < 0 || h.authors[peer].held == nil || !hasSameRoot(h.authors[peer].held.bundle, durable) {
-			continue
-		}
-		if h.authors[peer].held = nil; peer == h.config.Self {
-			h.sendReply(peer, durable, pb.RationaleProgress_RATIONALE_PROGRESS_DURABLE)
-		}
-	}
-}
-
-// RunMaintenance applies timeouts.
+// RunMaintenance forgets the shards that have expired.
 func (h *Holder) RunMaintenance() {
-	now := h.config.GetElapsed()
-	for peer := range h.authors {
-		sender := &h.authors[peer]
-		if sender.held != nil && now >= sender.held.expiresAt {
-			sender.held = nil
+	for now := h.config.GetElapsed(); len(h.expiries) > 0 && h.expiries[0].expiresAt <= now; h.expiries = h.expiries[1:] {
+		if root := h.expiries[0].root; h.shards[root].expiresAt <= now {
+			delete(h.shards, root)
 		}
 	}
 }

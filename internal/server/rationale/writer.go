@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
-	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -13,103 +14,138 @@ import (
 
 const (
 	maxSharedTextCount = 256
-	// maxSharedTextBytes keeps a full group within one bundle. A longer text has its own digest.
-	maxSharedTextBytes = 4 << 10
+	// maxGroupBytes keeps a group within the first ballot of a term.
+	maxGroupBytes = 12 << 10
+	// maxSectionBytes bounds the ciphertext of a text with MaxTextBytes, and so that of any Section.
+	maxSectionBytes = MaxTextBytes + 1<<10
 )
 
-// Encrypted is a text that is ready for a Writer. It is immutable.
-type Encrypted struct {
-	Text string
-	key  Key
-	// id is the text's leaf if isShared, and otherwise its SHA-256.
-	id         signing.Digest
-	isShared   bool
-	ciphertext []byte
-}
-
-// Encrypt returns nil if the text is empty or too long. Only endorsements share a digest, because a dissent is stored with its own.
-func Encrypt(key Key, proposalID signing.Digest, verdict pb.Verdict, text string) *Encrypted {
-	if text == "" || len(text) > MaxTextBytes {
-		return nil
-	}
-	e, content := &Encrypted{Text: text, key: key, isShared: verdict == pb.Verdict_VERDICT_ENDORSE && len(text) <= maxSharedTextBytes}, []byte(text)
-	if e.isShared {
-		e.id = verify.HashRationaleLeaf(proposalID, content)
-	} else {
-		e.id = sha256.Sum256(content)
-	}
-	e.ciphertext = key.encryptText(content, e.id)
-	return e
-}
-
-// Writer stores the texts of a validator's votes. The endorsements between two syncs form a group with one digest,
-// because the leader sends every byte of a ballot to all validators. Its methods are called on the loop.
-type Writer struct {
-	store *storage.Store
-	// The other fields describe the open group, whose proposals were all pending at height.
-	texts     []*Encrypted
-	firstVote *pb.Vote
-	height    uint64
-	record    *Record
-}
-
-// Record is the entry of the store's queue that has a text. Its fields are final after the Writer's next Flush.
-type Record struct {
-	// SharedDigest is zero unless the text shares its digest.
+// Section is one text with its own digest, or a group of endorsements with a shared one, together with the votes.
+// It is the unit that a batch or a ballot carries.
+type Section struct {
+	// SharedDigest is zero unless the texts share it. It is final once the Section is synced.
 	SharedDigest signing.Digest
-	sequence     uint64
-	isQueued     bool
+	record       *pb.CastVotes
+	// storeSequence identifies the record in the store. syncNumber is the sync that makes it durable.
+	storeSequence, syncNumber uint64
+	// openCount is the number of the first votes that may not count yet.
+	openCount int
+	// batchCount is the number of this run's batches that have the Section, and are neither durable nor late.
+	batchCount int
 }
 
-// IsDurable reports whether a finalized block has made the bundle with the record durable.
-func (w *Writer) IsDurable(record *Record) bool {
-	return record.isQueued && w.store.IsRationaleDequeued(record.sequence)
+// AwaitsBatch reports whether a batch with the Section may still become durable in time.
+func (s *Section) AwaitsBatch() bool { return s.batchCount > 0 }
+
+// CastVote is a vote with a rationale that no finalized block has counted.
+type CastVote struct {
+	*pb.CastVote
+	Section *Section
 }
 
-// NewWriter returns a Writer whose Flush must precede each sync of store.
-func NewWriter(store *storage.Store) *Writer { return &Writer{store: store} }
-
-// AddText stores the text of vote, whose proposal is pending at height. A ballot may have the vote only once IsDurable.
-// By then either vote.RationaleDigest or Record.SharedDigest is set.
-func (w *Writer) AddText(text *Encrypted, vote *pb.Vote, height uint64) *Record {
-	if !text.isShared {
-		sequence := w.storeSingle(text.Text, storage.QueuedRationale{Digest: text.id, Height: height, Ciphertext: text.ciphertext}, vote)
-		return &Record{sequence: sequence, isQueued: true}
-	}
-	if height != w.height || len(w.texts) == maxSharedTextCount {
-		w.Flush()
-	}
-	if len(w.texts) == 0 {
-		w.firstVote, w.height, w.record = vote, height, &Record{}
-	}
-	w.texts = append(w.texts, text)
-	return w.record
+// writer stores votes together with their texts. The endorsements between two syncs form a group with one digest,
+// because the leader sends every byte of a ballot to all validators.
+//
+// Invariant: a Section is synced before a ballot has one of its votes, and stays in the store until they all count or
+// their proposals have ended. The first ordered verdict is final, so after a restart only the same vote and text help.
+type writer struct {
+	config Config
+	// sections has those in the store, oldest first. byteCount is the size of their ciphertexts and the open group's.
+	sections   []*Section
+	byteCount  int
+	byProposal map[signing.Digest]CastVote
+	// open is nil unless texts has the members of a group.
+	open      *Section
+	texts     []*Encrypted
+	openBytes int
 }
 
-func (w *Writer) storeSingle(text string, queued storage.QueuedRationale, vote *pb.Vote) (sequence uint64) {
-	w.store.AppendRationale(queued.Digest, []byte(text))
-	vote.RationaleDigest = queued.Digest[:]
-	return w.store.QueueRationale(queued)
-}
-
-// Flush ends the open group.
-func (w *Writer) Flush() {
-	switch len(w.texts) {
-	case 0:
-		return
-	case 1:
-		only := w.texts[0]
-		w.record.sequence = w.storeSingle(only.Text, only.key.EncryptText([]byte(only.Text), w.height), w.firstVote)
-	default:
-		list, sections := make([]byte, ciphertextHeaderBytes, ciphertextHeaderBytes+len(w.texts)*sha256.Size), make([][]byte, 1, 1+len(w.texts))
-		for _, text := range w.texts {
-			list, sections = append(list, text.id[:]...), append(sections, text.ciphertext)
+func newWriter(config Config) *writer {
+	w := &writer{config: config, byProposal: map[signing.Digest]CastVote{}}
+	for sequence, record := range config.Store.ListCastVotes() {
+		section := &Section{record: record, storeSequence: sequence, openCount: len(record.GetVotes())}
+		copy(section.SharedDigest[:], record.GetSharedDigest())
+		w.sections, w.byteCount = append(w.sections, section), w.byteCount+len(record.GetCiphertext())
+		for _, cast := range record.GetVotes() {
+			w.byProposal[signing.Digest(cast.GetProposalId())] = CastVote{cast, section}
 		}
-		w.record.SharedDigest = verify.HashRationaleLeaves(list[ciphertextHeaderBytes:])
-		binary.BigEndian.PutUint32(list[copy(list, w.record.SharedDigest[:tagBytes]):], uint32(len(list)-ciphertextHeaderBytes))
-		sections[0] = list
-		w.record.sequence = w.store.QueueRationale(storage.QueuedRationale{Digest: w.record.SharedDigest, Height: w.height, Ciphertext: bytes.Join(sections, nil)})
 	}
+	return w
+}
+
+// addText sets the digest of cast.Vote or the Section's SharedDigest, at the latest before the next sync.
+func (w *writer) addText(text *Encrypted, cast *pb.CastVote) *Section {
+	size := len(text.ciphertext) + sha256.Size
+	if !text.isShared || len(w.texts) == maxSharedTextCount || w.openBytes+size > maxGroupBytes {
+		w.flushGroup()
+	}
+	if w.open == nil {
+		w.open = &Section{record: &pb.CastVotes{}, syncNumber: w.config.Syncer.GetNextSyncNumber()}
+	}
+	section := w.open
+	section.record.Votes, section.record.Height = append(section.record.Votes, cast), w.config.Ledger.GetCheckpoint().GetHeight()
+	w.texts, w.openBytes, w.byteCount = append(w.texts, text), w.openBytes+size, w.byteCount+size
+	if w.byProposal[text.proposalID] = (CastVote{cast, section}); !text.isShared {
+		w.flushGroup()
+	}
+	return section
+}
+
+// flushGroup appends the open Section to the store.
+func (w *writer) flushGroup() {
+	if w.open == nil {
+		return
+	}
+	section, record := w.open, w.open.record
+	if only := w.texts[0]; len(w.texts) == 1 {
+		content := []byte(only.Text)
+		digest := signing.Digest(sha256.Sum256(content))
+		if record.Ciphertext = only.ciphertext; only.isShared {
+			record.Ciphertext = only.key.encryptText(content, digest)
+		}
+		record.Votes[0].Vote.RationaleDigest = digest[:]
+		w.config.Store.AppendRationale(digest, content)
+	} else {
+		section.SharedDigest, record.Ciphertext = joinGroup(w.texts)
+		record.SharedDigest = section.SharedDigest[:]
+	}
+	section.storeSequence, section.openCount = w.config.Store.AppendCastVotes(record), len(record.Votes)
+	w.sections, w.byteCount = append(w.sections, section), w.byteCount-w.openBytes+len(record.Ciphertext)
 	clear(w.texts)
-	w.texts, w.record.isQueued = w.texts[:0], true
+	w.open, w.texts, w.openBytes = nil, w.texts[:0], 0
+}
+
+// joinGroup returns the digest that texts share, and the list of their leaves followed by their ciphertexts.
+func joinGroup(texts []*Encrypted) (digest signing.Digest, group []byte) {
+	list := make([]byte, ciphertextHeaderBytes, ciphertextHeaderBytes+len(texts)*sha256.Size)
+	parts := make([][]byte, 1, 1+len(texts))
+	for _, text := range texts {
+		list, parts = append(list, text.id[:]...), append(parts, text.ciphertext)
+	}
+	digest, parts[0] = verify.HashRationaleLeaves(list[ciphertextHeaderBytes:]), list
+	binary.BigEndian.PutUint32(list[copy(list, digest[:tagBytes]):], uint32(len(list)-ciphertextHeaderBytes))
+	return digest, bytes.Join(parts, nil)
+}
+
+// pruneSections needs the ledger at the finalized block. A restarted validator executes earlier blocks again,
+// which may precede the admission of a vote's proposal.
+func (w *writer) pruneSections(result *ledger.Result) {
+	w.sections = slices.DeleteFunc(w.sections, func(section *Section) bool {
+		for ; section.openCount > 0 && result.Checkpoint.GetHeight() > section.record.GetHeight(); section.openCount-- {
+			cast := section.record.GetVotes()[section.openCount-1]
+			proposalID := signing.Digest(cast.GetProposalId())
+			if w.byProposal[proposalID].Section != section {
+				continue // A later vote has replaced it.
+			}
+			if w.config.Ledger.LacksAnswerOf(proposalID, signing.Digest(cast.GetKeyId()), w.config.Self) {
+				break
+			}
+			delete(w.byProposal, proposalID)
+		}
+		if section.openCount == 0 {
+			w.config.Store.DeleteCastVotes(section.storeSequence)
+			w.byteCount -= len(section.record.GetCiphertext())
+		}
+		return section.openCount == 0
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/internal/server/mempool"
-	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -31,7 +30,6 @@ type archiverConfig struct {
 	Speculative     *execution.SpeculativeLedger
 	Finalized       *execution.FinalizedLedger
 	Outbox          *mempool.Outbox
-	RationaleHolder *rationale.Holder
 	Rationales      *durableRationales
 	IsParticipating func() bool
 }
@@ -61,7 +59,6 @@ func (a *archiver) publishCatalog() {
 	a.service.SetCatalog(catalog)
 	unsealed := a.config.Speculative.ListUnsealedRationaleBundles()
 	a.service.SetUnsealedRationales(unsealed, a.config.Speculative.GetCheckpoint().GetHeight()+1)
-	a.config.RationaleHolder.HandleFinalized(unsealed)
 	a.config.Rationales.repairer.HandleFinalized(unsealed, a.config.Finalized.GetHeight(), a.config.IsParticipating())
 	a.oldHistory, a.unconverted = a.config.Speculative.GetOldHistory(), a.config.Speculative.ListUnconvertedValidators()
 	a.service.CheckSeal()

@@ -186,6 +186,6 @@ func (r *Replica) enterTerm(term uint64, leader int) {
 	r.executor.DropUndecoded()
 	r.executor.DropLookahead()
 	r.voter.EnterTerm()
-	r.rationales.enterTerm()
+	r.rationales.author.EnterTerm()
 	r.mempool.EnterTerm(term)
 }

@@ -15,6 +15,7 @@ func (r *Replica) decodeProposed() {
 			r.panels.HandleProposed(block.Batch)
 			r.prober.handleProposed(block.Batch)
 			r.voter.HandleProposed(block)
+			r.rationales.handleProposed(block)
 			if !r.config.HasSingleCore { // Otherwise it would delay the vote, after which it starts.
 				if r.leader == r.config.Self {
 					r.executor.AdvanceLookahead(r.snapshots.GetLatest(), r.handleLookahead)
@@ -54,6 +55,7 @@ func (r *Replica) finalizeBlock(id signing.Digest, block *pb.Block) {
 	r.ingress.ChargeBlockSpace(executed.Batch, result)
 	r.actions.HandleFinalized(result)
 	r.claims.HandleFinalized(result)
+	r.rationales.handleFinalized(result)
 	r.voter.HandleFinalized(id, result)
 	r.panels.HandleFinalized(result)
 	r.ingress.HandleFinalized(result)

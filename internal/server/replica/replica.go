@@ -270,16 +270,15 @@ func (r *Replica) setConnected(peer int, isConnected bool) {
 	case peer < 0 || peer >= r.config.Log.Committee.GetSize(): // Not a member of the committee.
 	case isConnected:
 		r.transfer.AddPeer(peer)
-		r.rationales.setConnected(peer, true)
 	default:
 		r.transfer.RemovePeer(peer)
-		r.rationales.setConnected(peer, false)
 		r.archive.HandleDisconnect(peer)
 		r.prober.handleDisconnect(peer)
 	}
 }
 
 func (r *Replica) runMaintenance() {
+	r.rationales.runMaintenance()
 	r.voter.Reconcile()
 	r.ingress.Reconcile()
 	r.actions.Reconcile()
@@ -299,7 +298,6 @@ func (r *Replica) runMaintenance() {
 	r.history.RunMaintenance()
 	r.shardRepair.RunMaintenance(r.archiver.getSealedSize())
 	r.archiver.runMaintenance(r.getMissingEntries())
-	r.rationales.holder.RunMaintenance()
 	r.reportHandover()
 	r.announceFork()
 	r.Tick()

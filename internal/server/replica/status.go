@@ -8,7 +8,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// GetStatus returns the replica's state. Of the usage counters it sets only judge_calls, omitted_rationales and stored_bytes.
+// GetStatus returns the replica's state. Of the usage counters it sets only judge_calls, truncated_rationales and stored_bytes.
 func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	validators := r.config.Log.Validators
 	coreStatus, readinessErr := r.core.GetStatus(), r.checkReadiness()
@@ -33,7 +33,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 		Archive:          r.archive.GetStatus(),
 		Usage:            &pb.ResourceUsage{JudgeCalls: r.voter.CountJudgeCalls(), StoredBytes: r.config.Store.GetStoredBytes(), Steps: r.environment.Trace.Encode()},
 	}
-	status.Usage.OmittedRationales = r.voter.CountOmittedRationales()
+	status.Usage.TruncatedRationales = r.rationales.author.CountTruncated()
 	if err := r.watermark.writeError; err != nil && status.Archive.ObjectStoreError == "" {
 		status.Archive.ObjectStoreError = "write the watermark: " + err.Error()
 	}

@@ -62,6 +62,8 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 	})
 	r.outbox = r.mempool.GetOutbox()
 
+	r.connectRationales()
+
 	keys := ingress.NewKeyIndex(r.environment, r.finalized)
 	r.prober = newProber(&r.config, r, r.environment.GetLeaderTimeout())
 	r.voter, r.evidence = voting.New(voting.Config{
@@ -75,7 +77,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 			r.archiver.confirmShardKept(attemptID, root, done)
 		},
 		Judge: r.config.Judge, CancelJudge: r.config.CancelJudge, ObserveJudgment: r.prober.observeJudgment, GetJudgeConcurrency: r.getJudgeConcurrency,
-		HasDependentJudgeCalls: r.config.HasDependentJudgeCalls, Dispersal: &r.rationales,
+		HasDependentJudgeCalls: r.config.HasDependentJudgeCalls, Author: r.rationales.author,
 	})
 	r.panels = voting.NewPanelChooser(r.environment, r.speculative, r.evidence, r.config.DroppedPanels)
 
@@ -83,10 +85,9 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 	archiveConfig.RepairShard, archiveConfig.RepairRationaleShard, archiveConfig.QueueOldRationales = r.repairShard, r.evidence.RepairRationaleShard, r.queueOldRationales
 	archiveConfig.HasDurableRationale = r.hasDurableRationale
 	r.archive = archive.NewService(archiveConfig, progress)
-	r.connectRationales()
 	r.archiver = newArchiver(archiverConfig{
 		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Outbox: r.outbox, IsParticipating: r.IsParticipating,
-		RationaleHolder: r.rationales.holder, Rationales: r.newDurableRationales(),
+		Rationales: r.newDurableRationales(),
 	}, r.archive)
 	r.retriever = &retriever{
 		environment: r.environment, finalized: r.finalized, evidence: r.evidence, archive: r.archive, getSealedSize: r.archiver.getSealedSize,
@@ -101,7 +102,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 	}
 	r.ingress, r.actions, r.claims = ingress.New(ingressConfig), ingress.NewActionSubmitter(ingressConfig), ingress.NewClaimSubmitter(ingressConfig)
 	*content = ballotContent{
-		actions: r.actions, claims: r.claims, ingress: r.ingress, voter: r.voter, archive: r.archive, archiver: r.archiver, prober: r.prober, holder: r.rationales.holder,
+		actions: r.actions, claims: r.claims, ingress: r.ingress, voter: r.voter, archive: r.archive, archiver: r.archiver, prober: r.prober, rationales: &r.rationales,
 		startConfirmation: r.startConfirmation,
 	}
 }

@@ -4,6 +4,7 @@ package voting
 import (
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -31,7 +32,7 @@ type Config struct {
 	Finalized   *execution.FinalizedLedger
 	Syncer      *environment.Syncer
 	Outbox      Outbox
-	Dispersal   Dispersal
+	Author      *rationale.Author
 	// MemoryBytes is the memory budget, or 0 if none applies.
 	MemoryBytes int64
 	// GetFreeMemoryBytes, if not nil, returns what remains of the memory budget.

@@ -61,11 +61,11 @@ type judgment struct {
 	// judging is the argument of the judge call in progress.
 	judging *justification.Case
 	vote    *pb.Vote
-	// rationale is nil unless vote has one. The store has no plain copy of a text with a shared digest, so a repeated vote takes rationaleText.
-	rationale     *rationale.Record
+	// section is nil unless vote has a rationale. The store has no plain copy of a text with a shared digest, so a repeated vote takes rationaleText.
+	section       *rationale.Section
 	rationaleText string
-	// dispersalDeadline is the Dispersal.GetOrderingTime at which vote stops waiting for rationale.
-	dispersalDeadline time.Duration
+	// needsInlineText is set once vote cannot wait for a batch.
+	needsInlineText bool
 
 	confirmationRequestCount int
 	isConfirming             bool
@@ -84,7 +84,7 @@ func (v *Voter) needsJudgment(t *task) bool {
 // startJudging obtains one judgment per proposal; only a call that fails is repeated.
 // The judge is not trusted: its justification is checked before signing.
 func (v *Voter) startJudging(t *task) {
-	if t.judged == nil || t.isJudgeStarted || !t.isAuthentic || !v.config.IsParticipating() || !v.passesScreening(t) || v.inheritJudgment(t) || v.repeatDissent(t) {
+	if v.restoreVote(t) || t.judged == nil || t.isJudgeStarted || !t.isAuthentic || !v.config.IsParticipating() || !v.passesScreening(t) || v.inheritJudgment(t) || v.repeatDissent(t) {
 		return
 	}
 	isProposed := t.admitted == nil && t.predictedDraw != nil && t.proposedAt.Height > v.config.Finalized.GetHeight()
@@ -135,9 +135,8 @@ func (v *Voter) withdrawQueuedCall(t *task) {
 }
 
 func (v *Voter) setVote(t *task, vote *pb.Vote) {
-	if t.vote = vote; !v.awaitsDispersal(t) {
-		v.markUnsent(t)
-	}
+	t.vote = vote
+	v.markUnsent(t)
 }
 
 // checkJudgeTimeout abstains if the evidence or the judge is late. A later verdict replaces the abstention.

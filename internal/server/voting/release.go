@@ -26,8 +26,6 @@ type callResult struct {
 	isRepeated bool
 	// rationale is set by the check of a judgment that has one.
 	rationale *rationale.Encrypted
-	// omissionCause is set instead if the text cannot be stored.
-	omissionCause omissionCause
 }
 
 func (r *callResult) isFailure() bool {
@@ -51,22 +49,19 @@ func (v *Voter) acceptResult(t *task, result callResult) {
 			checked.Vote = judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING)
 			return
 		}
-		// A repeated rationale is dispersed again, because readers search only the heights at which the latest admission was pending.
+		// A repeated rationale is encrypted again, because each attempt can have another salt.
 		if digest, digestErr := signing.DecodeDigest(result.judgment.Vote.GetRationaleDigest()); result.isRepeated && digestErr == nil {
-			text, _ := v.config.Store.GetRationale(digest) // Without the text, the vote has no rationale.
-			if result.judgment.Rationale = string(text); len(text) == 0 {
-				result.omissionCause = omissionTextUnavailable
+			text, readErr := v.config.Store.GetRationale(digest)
+			if result.judgment.Rationale = string(text); readErr != nil {
+				v.config.Logger.Error("a repeated vote lacks its rationale, which the disk has lost", "error", readErr)
 			}
 		}
 		if checked = judge.CheckJudgment(judged, result.judgment); checked.Rationale != "" {
 			result.rationale = rationale.Encrypt(rationale.DeriveKey(judged.Bundle), judged.ProposalID, checked.Vote.GetVerdict(), checked.Rationale)
-			if result.rationale == nil {
-				result.omissionCause = omissionTextTooLong
-			}
 		}
 	}, func() {
 		if checked.Vote != result.judgment.Vote {
-			result = callResult{judgment: checked, rationale: result.rationale, omissionCause: result.omissionCause}
+			result = callResult{judgment: checked, rationale: result.rationale}
 		}
 		v.holdResult(t, result)
 	})
@@ -87,7 +82,7 @@ func (v *Voter) holdResult(t *task, result callResult) {
 // releaseResult does nothing unless the task is counted and holds a result.
 func (v *Voter) releaseResult(t *task) {
 	result := t.heldResult
-	if result == nil || t.isRemoved || !t.isCounted() || v.awaitsFinalSalt(t) {
+	if result == nil || t.isRemoved || t.isBundleRead || !t.isCounted() || v.awaitsFinalSalt(t) {
 		return
 	}
 	t.heldResult = nil

@@ -40,17 +40,25 @@ func (t *task) setProposingBlock(blockID signing.Digest) {
 func (v *Voter) markUnsent(t *task) {
 	v.activateTask(t)
 	if _, hasPosition := v.findPosition(t); hasPosition && !t.isUnsent && !t.isRemoved {
-		t.isUnsent = true
+		t.isUnsent, v.hasUrgentText = true, v.hasUrgentText || t.needsInlineText && t.vote != t.sent.Vote
 		v.unsent = append(v.unsent, t)
 		v.config.Outbox.RequestBallot()
 	}
 }
 
 // HasUnsent reports whether a task may have a new statement.
-func (v *Voter) HasUnsent() bool { return len(v.unsent) > 0 }
+func (v *Voter) HasUnsent() bool {
+	if len(v.unsent) > 0 || len(v.uncut) == 0 {
+		return len(v.unsent) > 0
+	}
+	selection := v.config.Author.StartSelection(v.hasUrgentText)
+	return selection.TakesTexts()
+}
 
 // TakeStatements returns what is new about the queued tasks, within maxBytes, for the ballot with this sequence.
-func (v *Voter) TakeStatements(sequence uint64, maxBytes int) []ballot.Statement {
+// It adds their texts to body.
+func (v *Voter) TakeStatements(body *pb.Ballot, sequence uint64, maxBytes int) []ballot.Statement {
+	selection := v.startSelection()
 	statements := make([]ballot.Statement, 0, len(v.unsent))
 	remaining := v.unsent[:0]
 	for _, t := range v.unsent {
@@ -64,15 +72,22 @@ func (v *Voter) TakeStatements(sequence uint64, maxBytes int) []ballot.Statement
 			Position: position, AttemptID: t.id, GroupKey: v.getGroupKey(t), Confirmations: t.confirmations,
 			Stored: isShardDurable && !t.sent.Stored, Checked: t.isChecked && !t.sent.Checked && v.admitItems(t),
 		}
-		if t.vote != t.sent.Vote && !v.awaitsDispersal(t) {
-			if statement.Vote = t.vote; t.rationale != nil {
-				statement.SharedRationale = &t.rationale.SharedDigest
+		if t.vote != t.sent.Vote {
+			if statement.Vote = t.vote; t.section != nil {
+				statement.SharedRationale = &t.section.SharedDigest
 			}
 		}
 		size := statement.GetMaxSize()
 		if size > maxBytes || !v.config.Syncer.IsSynced(t.voteSyncNumber) {
 			remaining = append(remaining, t)
 			continue
+		}
+		if statement.SharedRationale != nil {
+			textBytes, isAdded := selection.AddSection(t.section, maxBytes-size)
+			if size += textBytes; !isAdded {
+				statement.Vote, statement.SharedRationale = nil, nil
+				v.markUncut(t)
+			}
 		}
 		if statement.Stored || statement.Checked || statement.Vote != nil || len(statement.Confirmations) > 0 {
 			maxBytes -= size
@@ -86,10 +101,12 @@ func (v *Voter) TakeStatements(sequence uint64, maxBytes int) []ballot.Statement
 	}
 	clear(v.unsent[len(remaining):])
 	v.unsent = remaining
+	selection.FinishBallot(body, sequence)
 	return statements
 }
 
-// RequeueLost queues the statements whose ballots are settled but which the ledger does not show.
+// RequeueLost queues the statements whose ballots are settled but which the ledger does not show, and the
+// deferred votes that can wait no longer.
 func (v *Voter) RequeueLost() {
 	self := v.config.Self
 	for _, t := range v.orderedTasks {
@@ -97,14 +114,23 @@ func (v *Voter) RequeueLost() {
 			continue
 		}
 		var recorded ballot.Statement
+		awaitsBatch := false
 		if attempt := t.admitted; attempt != nil {
 			recorded.Stored = t.sent.Stored && attempt.StoredBy.Contains(self)
 			recorded.Checked = t.sent.Checked && attempt.CheckedBy.Contains(self)
-			if verdict := attempt.GetVerdict(self); isFinal(verdict) || verdict == t.sent.Vote.GetVerdict() || !attempt.NeedsVoteOf(self) {
+			if t.section != nil && t.sent.Vote == t.vote && attempt.IsVoteDeferred(self) && attempt.GetVerdict(self) == t.vote.GetVerdict() {
+				if awaitsBatch = v.canAwaitBatch(t); awaitsBatch {
+					recorded.Vote = t.sent.Vote
+				} else {
+					t.needsInlineText = true
+				}
+			} else if verdict := attempt.GetVerdict(self); isFinal(verdict) || verdict == t.sent.Vote.GetVerdict() || !attempt.NeedsVoteOf(self) {
 				recorded.Vote = t.sent.Vote
 			}
 		}
-		t.sentSequence = 0
+		if !awaitsBatch {
+			t.sentSequence = 0
+		}
 		if recorded.Stored != t.sent.Stored || recorded.Checked != t.sent.Checked || recorded.Vote != t.sent.Vote {
 			t.sent = recorded
 			v.markUnsent(t)

@@ -12,7 +12,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/evidence"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
-	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/server/trace"
 	"github.com/pilgrim-cloud/declog/internal/store/search"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -26,17 +25,16 @@ import (
 // The fast path acknowledges, checks and judges an attempt as soon as it is in a proposed block, and sends the vote once that block
 // is finalized. Periodic reconciliation with the ledger repairs whatever that path loses: orphaned blocks, dropped pushes and ballots, restarts.
 type Voter struct {
-	config     Config
-	evidence   *evidence.Service
-	rationales *rationale.Writer
-	tasks      map[signing.Digest]*task
+	config   Config
+	evidence *evidence.Service
+	tasks    map[signing.Digest]*task
 	// orderedTasks lists the tasks that are not parked, for deterministic iteration. It may contain removed ones.
 	orderedTasks []*task
 	// parked is in ascending order of until.
 	parked []parkedTask
-	// undispersed lists the tasks whose votes await the durability of their rationales.
-	undispersed []*task
-	omissions   omissionCounter
+	// uncut lists the tasks whose votes await a ballot that takes texts. hasUrgentText is set if one has needsInlineText.
+	uncut         []*task
+	hasUrgentText bool
 	// unsent lists the tasks that may have something new to state.
 	unsent         []*task
 	judgeCallCount uint64
@@ -59,7 +57,7 @@ type Voter struct {
 //
 //  1. Until isRemoved is set, the task is in Voter.tasks, and either in Voter.orderedTasks or parked.
 //  2. It makes statements only while findPosition finds a position.
-//  3. It acknowledges its shard only after the sync shardSyncNumber, and sends its vote only after the sync voteSyncNumber and the dispersal of its rationale.
+//  3. It acknowledges its shard only after the sync shardSyncNumber, and sends its vote only after the sync voteSyncNumber and that of its text.
 //  4. sent is not proof of delivery. RequeueLost repeats what the ledger lacks once the ballot sentSequence is settled.
 //
 // States:
@@ -106,10 +104,10 @@ type task struct {
 	judgment
 
 	// sent is the union of the statements sent; sentSequence is the latest ballot that had one.
-	sent         ballot.Statement
-	sentSequence uint64
-	isUnsent     bool
-	isRemoved    bool
+	sent              ballot.Statement
+	sentSequence      uint64
+	isUnsent, isUncut bool
+	isRemoved         bool
 }
 
 // New returns a Voter, and starts the evidence service that it handles.
@@ -119,8 +117,6 @@ func New(config Config) (*Voter, *evidence.Service) {
 		earlyCalls: newEarlyCalls(),
 		checks:     runloop.NewBatcher(config.Scheduler, runloop.PoolVerdict), keyLookups: runloop.NewBatcher(config.Scheduler, runloop.PoolDisk),
 	}
-	v.rationales = rationale.NewWriter(config.Store)
-	config.Syncer.BeforeSync = v.rationales.Flush
 	v.evidence = evidence.NewService(evidence.Config{
 		Log: config.Log, Self: config.Self, Scheduler: config.Scheduler, Network: config.Network, MemoryBytes: config.MemoryBytes, GetFreeMemoryBytes: config.GetFreeMemoryBytes,
 		Store: config.Store, Handler: v, Logger: config.Logger, FindConfiguration: config.Finalized.FindConfiguration, NewSalt: config.NewSalt,
@@ -362,6 +358,7 @@ func (v *Voter) Reconcile() {
 	isParticipating := v.config.IsParticipating()
 	v.orderedTasks = slices.DeleteFunc(v.orderedTasks, func(t *task) bool { return t.isRemoved })
 	v.unsent = slices.DeleteFunc(v.unsent, func(t *task) bool { return t.isRemoved })
+	v.uncut = slices.DeleteFunc(v.uncut, func(t *task) bool { return t.isRemoved })
 	v.isMemoryScarce = v.config.GetFreeMemoryBytes != nil && v.config.GetFreeMemoryBytes() < v.config.MemoryBytes/4
 	v.judgeQueue.Tick(now)
 	v.activateParked(now)
@@ -383,8 +380,6 @@ func (v *Voter) Reconcile() {
 	v.fallbacks.runFallbacks()
 	v.earlyCalls.pruneCharges(now - time.Duration(v.config.Log.Parameters.GetMaxProposalLifetimeMs())*time.Millisecond)
 	v.pruneDetachedCalls()
-	v.ReleaseVotes()
-	v.omissions.logCounts(v.config.Logger, now)
 	v.RequeueLost()
 	v.parkIdleTasks(now)
 }

@@ -33,6 +33,7 @@ func (s *Store) CopyShardsForward(number uint32, roots []signing.Digest) (isCopi
 		return false, nil
 	}
 	s.copyQueuedRationalesForward(next.FirstSegment)
+	s.copyCastVotesForward(next.FirstSegment)
 	s.mutex.Unlock()
 	for _, root := range copied {
 		if shard, err := s.GetShard(root); err == nil {

@@ -35,6 +35,7 @@ const (
 	kindDissent                                  // pb.Dissent
 	kindQueuedRationale                          // see QueueRationale
 	kindDequeuedRationales                       // sequence of the last dequeued rationale
+	kindCastVotes                                // sequence, pb.CastVotes
 )
 
 type recordMarker [checksumOffset]byte

@@ -138,6 +138,8 @@ func (r *logRecovery) applyRecord(scanned record) {
 		r.applyBlock(scanned)
 	case kindQueuedRationale, kindDequeuedRationales:
 		r.store.rationaleQueue.applyRecord(scanned.kind, scanned.address, bytes.Clone(scanned.payload))
+	case kindCastVotes:
+		r.store.castVotes.applyRecord(scanned.kind, scanned.address, bytes.Clone(scanned.payload))
 	default:
 		r.store.indexRecord(scanned)
 	}

@@ -94,7 +94,7 @@ func (s *Store) captureManifest(height, logSize uint64) (*manifest, error) {
 		Height:            height,
 		LogSize:           logSize,
 		Frontier:          frontier,
-		ScanStart:         s.rationaleQueue.findFirstAddress(logEnd),
+		ScanStart:         s.castVotes.findFirstAddress(s.rationaleQueue.findFirstAddress(logEnd)),
 		LogEnd:            logEnd,
 		StoredBytes:       s.storedBytes,
 		Safety:            s.safety,

@@ -110,6 +110,7 @@ type Store struct {
 	isDiskNearlyFull    bool
 	awaitsBucket        bool
 	rationaleQueue      rationaleQueue
+	castVotes           rationaleQueue
 }
 
 // runRead runs a blocking operation unless the store is closed, and delays Close until it returns.

@@ -1962,10 +1962,10 @@ type ResourceUsage struct {
 	GcCpuSeconds float64           `protobuf:"fixed64,40,opt,name=gc_cpu_seconds,json=gcCpuSeconds,proto3" json:"gc_cpu_seconds,omitempty"`
 	Steps        []*StepHistogram  `protobuf:"bytes,41,rep,name=steps,proto3" json:"steps,omitempty"`
 	PeerTraffic  []*TrafficCounter `protobuf:"bytes,42,rep,name=peer_traffic,json=peerTraffic,proto3" json:"peer_traffic,omitempty"`
-	// The votes that lack the rationale which the judge gave, since the start of the epoch's replica.
-	OmittedRationales uint64 `protobuf:"varint,43,opt,name=omitted_rationales,json=omittedRationales,proto3" json:"omitted_rationales,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The rationales of this validator that it has truncated.
+	TruncatedRationales uint64 `protobuf:"varint,48,opt,name=truncated_rationales,json=truncatedRationales,proto3" json:"truncated_rationales,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ResourceUsage) Reset() {
@@ -2054,9 +2054,9 @@ func (x *ResourceUsage) GetPeerTraffic() []*TrafficCounter {
 	return nil
 }
 
-func (x *ResourceUsage) GetOmittedRationales() uint64 {
+func (x *ResourceUsage) GetTruncatedRationales() uint64 {
 	if x != nil {
-		return x.OmittedRationales
+		return x.TruncatedRationales
 	}
 	return 0
 }
@@ -2680,7 +2680,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\vjudge_fault\x18n \x01(\tR\n" +
 	"judgeFault\x128\n" +
 	"\x18degraded_judge_endpoints\x18o \x03(\tR\x16degradedJudgeEndpoints\x12%\n" +
-	"\x0esecond_history\x18x \x01(\tR\rsecondHistory\"\x89\x03\n" +
+	"\x0esecond_history\x18x \x01(\tR\rsecondHistory\"\x93\x03\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12,\n" +
@@ -2691,8 +2691,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"judgeCalls\x12$\n" +
 	"\x0egc_cpu_seconds\x18( \x01(\x01R\fgcCpuSeconds\x12.\n" +
 	"\x05steps\x18) \x03(\v2\x18.declog.v1.StepHistogramR\x05steps\x12<\n" +
-	"\fpeer_traffic\x18* \x03(\v2\x19.declog.v1.TrafficCounterR\vpeerTraffic\x12-\n" +
-	"\x12omitted_rationales\x18+ \x01(\x04R\x11omittedRationales\"_\n" +
+	"\fpeer_traffic\x18* \x03(\v2\x19.declog.v1.TrafficCounterR\vpeerTraffic\x121\n" +
+	"\x14truncated_rationales\x180 \x01(\x04R\x13truncatedRationalesJ\x04\b+\x10,\"_\n" +
 	"\x0eTrafficCounter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rmessage_count\x18\x02 \x01(\x04R\fmessageCount\x12\x14\n" +

@@ -109,6 +109,147 @@ func (x *Dissent) GetVote() *Vote {
 	return nil
 }
 
+// CastVotes are votes with their encrypted rationales, which their validator keeps on disk until they count.
+type CastVotes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Votes []*CastVote            `protobuf:"bytes,1,rep,name=votes,proto3" json:"votes,omitempty"`
+	// Empty if the only vote has a digest of its own.
+	SharedDigest []byte `protobuf:"bytes,2,opt,name=shared_digest,json=sharedDigest,proto3" json:"shared_digest,omitempty"`
+	// One ciphertext or group; see docs/internals/rationales.md.
+	Ciphertext []byte `protobuf:"bytes,3,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	// A height at which the proposals were pending.
+	Height        uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CastVotes) Reset() {
+	*x = CastVotes{}
+	mi := &file_declog_v1_dissent_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CastVotes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CastVotes) ProtoMessage() {}
+
+func (x *CastVotes) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_dissent_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CastVotes.ProtoReflect.Descriptor instead.
+func (*CastVotes) Descriptor() ([]byte, []int) {
+	return file_declog_v1_dissent_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CastVotes) GetVotes() []*CastVote {
+	if x != nil {
+		return x.Votes
+	}
+	return nil
+}
+
+func (x *CastVotes) GetSharedDigest() []byte {
+	if x != nil {
+		return x.SharedDigest
+	}
+	return nil
+}
+
+func (x *CastVotes) GetCiphertext() []byte {
+	if x != nil {
+		return x.Ciphertext
+	}
+	return nil
+}
+
+func (x *CastVotes) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+type CastVote struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ProposalId []byte                 `protobuf:"bytes,1,opt,name=proposal_id,json=proposalId,proto3" json:"proposal_id,omitempty"`
+	// The digest of the proposal's client and idempotency key.
+	KeyId         []byte `protobuf:"bytes,2,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	AttemptId     []byte `protobuf:"bytes,3,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	Vote          *Vote  `protobuf:"bytes,4,opt,name=vote,proto3" json:"vote,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CastVote) Reset() {
+	*x = CastVote{}
+	mi := &file_declog_v1_dissent_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CastVote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CastVote) ProtoMessage() {}
+
+func (x *CastVote) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_dissent_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CastVote.ProtoReflect.Descriptor instead.
+func (*CastVote) Descriptor() ([]byte, []int) {
+	return file_declog_v1_dissent_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CastVote) GetProposalId() []byte {
+	if x != nil {
+		return x.ProposalId
+	}
+	return nil
+}
+
+func (x *CastVote) GetKeyId() []byte {
+	if x != nil {
+		return x.KeyId
+	}
+	return nil
+}
+
+func (x *CastVote) GetAttemptId() []byte {
+	if x != nil {
+		return x.AttemptId
+	}
+	return nil
+}
+
+func (x *CastVote) GetVote() *Vote {
+	if x != nil {
+		return x.Vote
+	}
+	return nil
+}
+
 var File_declog_v1_dissent_proto protoreflect.FileDescriptor
 
 const file_declog_v1_dissent_proto_rawDesc = "" +
@@ -121,7 +262,21 @@ const file_declog_v1_dissent_proto_rawDesc = "" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12#\n" +
 	"\rpolicy_digest\x18\x04 \x01(\fR\fpolicyDigest\x12#\n" +
 	"\rjudge_version\x18\x05 \x01(\tR\fjudgeVersion\x12#\n" +
-	"\x04vote\x18\x06 \x01(\v2\x0f.declog.v1.VoteR\x04voteB\x9c\x01\n" +
+	"\x04vote\x18\x06 \x01(\v2\x0f.declog.v1.VoteR\x04vote\"\x93\x01\n" +
+	"\tCastVotes\x12)\n" +
+	"\x05votes\x18\x01 \x03(\v2\x13.declog.v1.CastVoteR\x05votes\x12#\n" +
+	"\rshared_digest\x18\x02 \x01(\fR\fsharedDigest\x12\x1e\n" +
+	"\n" +
+	"ciphertext\x18\x03 \x01(\fR\n" +
+	"ciphertext\x12\x16\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\"\x86\x01\n" +
+	"\bCastVote\x12\x1f\n" +
+	"\vproposal_id\x18\x01 \x01(\fR\n" +
+	"proposalId\x12\x15\n" +
+	"\x06key_id\x18\x02 \x01(\fR\x05keyId\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18\x03 \x01(\fR\tattemptId\x12#\n" +
+	"\x04vote\x18\x04 \x01(\v2\x0f.declog.v1.VoteR\x04voteB\x9c\x01\n" +
 	"\rcom.declog.v1B\fDissentProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -137,18 +292,22 @@ func file_declog_v1_dissent_proto_rawDescGZIP() []byte {
 	return file_declog_v1_dissent_proto_rawDescData
 }
 
-var file_declog_v1_dissent_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_declog_v1_dissent_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_declog_v1_dissent_proto_goTypes = []any{
-	(*Dissent)(nil), // 0: declog.v1.Dissent
-	(*Vote)(nil),    // 1: declog.v1.Vote
+	(*Dissent)(nil),   // 0: declog.v1.Dissent
+	(*CastVotes)(nil), // 1: declog.v1.CastVotes
+	(*CastVote)(nil),  // 2: declog.v1.CastVote
+	(*Vote)(nil),      // 3: declog.v1.Vote
 }
 var file_declog_v1_dissent_proto_depIdxs = []int32{
-	1, // 0: declog.v1.Dissent.vote:type_name -> declog.v1.Vote
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: declog.v1.Dissent.vote:type_name -> declog.v1.Vote
+	2, // 1: declog.v1.CastVotes.votes:type_name -> declog.v1.CastVote
+	3, // 2: declog.v1.CastVote.vote:type_name -> declog.v1.Vote
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_dissent_proto_init() }
@@ -163,7 +322,7 @@ func file_declog_v1_dissent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_dissent_proto_rawDesc), len(file_declog_v1_dissent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

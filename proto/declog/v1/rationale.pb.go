@@ -21,66 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type RationaleProgress int32
-
-const (
-	RationaleProgress_RATIONALE_PROGRESS_UNSPECIFIED RationaleProgress = 0
-	RationaleProgress_RATIONALE_PROGRESS_MISSING     RationaleProgress = 1
-	RationaleProgress_RATIONALE_PROGRESS_STORED      RationaleProgress = 2
-	RationaleProgress_RATIONALE_PROGRESS_CHECKED     RationaleProgress = 3
-	// A finalized block has made the bundle durable.
-	RationaleProgress_RATIONALE_PROGRESS_DURABLE RationaleProgress = 4
-	// The bundle exceeds what the holder accepts from its author for now.
-	RationaleProgress_RATIONALE_PROGRESS_OVER_BUDGET RationaleProgress = 5
-)
-
-// Enum value maps for RationaleProgress.
-var (
-	RationaleProgress_name = map[int32]string{
-		0: "RATIONALE_PROGRESS_UNSPECIFIED",
-		1: "RATIONALE_PROGRESS_MISSING",
-		2: "RATIONALE_PROGRESS_STORED",
-		3: "RATIONALE_PROGRESS_CHECKED",
-		4: "RATIONALE_PROGRESS_DURABLE",
-		5: "RATIONALE_PROGRESS_OVER_BUDGET",
-	}
-	RationaleProgress_value = map[string]int32{
-		"RATIONALE_PROGRESS_UNSPECIFIED": 0,
-		"RATIONALE_PROGRESS_MISSING":     1,
-		"RATIONALE_PROGRESS_STORED":      2,
-		"RATIONALE_PROGRESS_CHECKED":     3,
-		"RATIONALE_PROGRESS_DURABLE":     4,
-		"RATIONALE_PROGRESS_OVER_BUDGET": 5,
-	}
-)
-
-func (x RationaleProgress) Enum() *RationaleProgress {
-	p := new(RationaleProgress)
-	*p = x
-	return p
-}
-
-func (x RationaleProgress) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (RationaleProgress) Descriptor() protoreflect.EnumDescriptor {
-	return file_declog_v1_rationale_proto_enumTypes[0].Descriptor()
-}
-
-func (RationaleProgress) Type() protoreflect.EnumType {
-	return &file_declog_v1_rationale_proto_enumTypes[0]
-}
-
-func (x RationaleProgress) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use RationaleProgress.Descriptor instead.
-func (RationaleProgress) EnumDescriptor() ([]byte, []int) {
-	return file_declog_v1_rationale_proto_rawDescGZIP(), []int{0}
-}
-
 // RationaleBundle describes one author's erasure-coded run of encrypted rationales. See docs/internals/rationales.md.
 type RationaleBundle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -701,8 +641,7 @@ type RationaleMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
 	//
-	//	*RationaleMessage_Offer
-	//	*RationaleMessage_Reply
+	//	*RationaleMessage_Push
 	//	*RationaleMessage_Handover
 	//	*RationaleMessage_HandoverReply
 	Body          isRationaleMessage_Body `protobuf_oneof:"body"`
@@ -747,19 +686,10 @@ func (x *RationaleMessage) GetBody() isRationaleMessage_Body {
 	return nil
 }
 
-func (x *RationaleMessage) GetOffer() *RationaleOffer {
+func (x *RationaleMessage) GetPush() *RationalePush {
 	if x != nil {
-		if x, ok := x.Body.(*RationaleMessage_Offer); ok {
-			return x.Offer
-		}
-	}
-	return nil
-}
-
-func (x *RationaleMessage) GetReply() *RationaleReply {
-	if x != nil {
-		if x, ok := x.Body.(*RationaleMessage_Reply); ok {
-			return x.Reply
+		if x, ok := x.Body.(*RationaleMessage_Push); ok {
+			return x.Push
 		}
 	}
 	return nil
@@ -787,12 +717,8 @@ type isRationaleMessage_Body interface {
 	isRationaleMessage_Body()
 }
 
-type RationaleMessage_Offer struct {
-	Offer *RationaleOffer `protobuf:"bytes,1,opt,name=offer,proto3,oneof"`
-}
-
-type RationaleMessage_Reply struct {
-	Reply *RationaleReply `protobuf:"bytes,2,opt,name=reply,proto3,oneof"`
+type RationaleMessage_Push struct {
+	Push *RationalePush `protobuf:"bytes,3,opt,name=push,proto3,oneof"`
 }
 
 type RationaleMessage_Handover struct {
@@ -803,40 +729,38 @@ type RationaleMessage_HandoverReply struct {
 	HandoverReply *RationaleHandoverReply `protobuf:"bytes,11,opt,name=handover_reply,json=handoverReply,proto3,oneof"`
 }
 
-func (*RationaleMessage_Offer) isRationaleMessage_Body() {}
-
-func (*RationaleMessage_Reply) isRationaleMessage_Body() {}
+func (*RationaleMessage_Push) isRationaleMessage_Body() {}
 
 func (*RationaleMessage_Handover) isRationaleMessage_Body() {}
 
 func (*RationaleMessage_HandoverReply) isRationaleMessage_Body() {}
 
-// RationaleOffer is sent by an author. Without shard and packed it only asks for a reply.
-type RationaleOffer struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absent if a departed author has nothing left to disperse. The receiver sets author and number.
-	Bundle *RationaleBundle `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
-	Shard  *Shard           `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The whole content, which makes the receiver a checker.
-	Packed        []byte `protobuf:"bytes,3,opt,name=packed,proto3" json:"packed,omitempty"`
+// RationalePush is a member's part of a batch that the sender announces in a ballot.
+type RationalePush struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Encoding   *Encoding              `protobuf:"bytes,1,opt,name=encoding,proto3" json:"encoding,omitempty"`
+	ShardData  []byte                 `protobuf:"bytes,2,opt,name=shard_data,json=shardData,proto3" json:"shard_data,omitempty"`
+	ShardProof []byte                 `protobuf:"bytes,3,opt,name=shard_proof,json=shardProof,proto3" json:"shard_proof,omitempty"`
+	// The whole batch, in place of the shard. It makes the receiver a checker.
+	Packed        []byte `protobuf:"bytes,4,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RationaleOffer) Reset() {
-	*x = RationaleOffer{}
+func (x *RationalePush) Reset() {
+	*x = RationalePush{}
 	mi := &file_declog_v1_rationale_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RationaleOffer) String() string {
+func (x *RationalePush) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RationaleOffer) ProtoMessage() {}
+func (*RationalePush) ProtoMessage() {}
 
-func (x *RationaleOffer) ProtoReflect() protoreflect.Message {
+func (x *RationalePush) ProtoReflect() protoreflect.Message {
 	mi := &file_declog_v1_rationale_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -848,82 +772,37 @@ func (x *RationaleOffer) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RationaleOffer.ProtoReflect.Descriptor instead.
-func (*RationaleOffer) Descriptor() ([]byte, []int) {
+// Deprecated: Use RationalePush.ProtoReflect.Descriptor instead.
+func (*RationalePush) Descriptor() ([]byte, []int) {
 	return file_declog_v1_rationale_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *RationaleOffer) GetBundle() *RationaleBundle {
+func (x *RationalePush) GetEncoding() *Encoding {
 	if x != nil {
-		return x.Bundle
+		return x.Encoding
 	}
 	return nil
 }
 
-func (x *RationaleOffer) GetShard() *Shard {
+func (x *RationalePush) GetShardData() []byte {
 	if x != nil {
-		return x.Shard
+		return x.ShardData
 	}
 	return nil
 }
 
-func (x *RationaleOffer) GetPacked() []byte {
+func (x *RationalePush) GetShardProof() []byte {
+	if x != nil {
+		return x.ShardProof
+	}
+	return nil
+}
+
+func (x *RationalePush) GetPacked() []byte {
 	if x != nil {
 		return x.Packed
 	}
 	return nil
-}
-
-type RationaleReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardRoot     []byte                 `protobuf:"bytes,1,opt,name=shard_root,json=shardRoot,proto3" json:"shard_root,omitempty"`
-	Progress      RationaleProgress      `protobuf:"varint,2,opt,name=progress,proto3,enum=declog.v1.RationaleProgress" json:"progress,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RationaleReply) Reset() {
-	*x = RationaleReply{}
-	mi := &file_declog_v1_rationale_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RationaleReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RationaleReply) ProtoMessage() {}
-
-func (x *RationaleReply) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_rationale_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RationaleReply.ProtoReflect.Descriptor instead.
-func (*RationaleReply) Descriptor() ([]byte, []int) {
-	return file_declog_v1_rationale_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *RationaleReply) GetShardRoot() []byte {
-	if x != nil {
-		return x.ShardRoot
-	}
-	return nil
-}
-
-func (x *RationaleReply) GetProgress() RationaleProgress {
-	if x != nil {
-		return x.Progress
-	}
-	return RationaleProgress_RATIONALE_PROGRESS_UNSPECIFIED
 }
 
 var File_declog_v1_rationale_proto protoreflect.FileDescriptor
@@ -984,29 +863,20 @@ const file_declog_v1_rationale_proto_rawDesc = "" +
 	"pageDigest\x12\x1b\n" +
 	"\tis_queued\x18\x02 \x01(\bR\bisQueued\x12\x1d\n" +
 	"\n" +
-	"is_durable\x18\x03 \x01(\bR\tisDurable\"\x88\x02\n" +
-	"\x10RationaleMessage\x121\n" +
-	"\x05offer\x18\x01 \x01(\v2\x19.declog.v1.RationaleOfferH\x00R\x05offer\x121\n" +
-	"\x05reply\x18\x02 \x01(\v2\x19.declog.v1.RationaleReplyH\x00R\x05reply\x12:\n" +
+	"is_durable\x18\x03 \x01(\bR\tisDurable\"\xde\x01\n" +
+	"\x10RationaleMessage\x12.\n" +
+	"\x04push\x18\x03 \x01(\v2\x18.declog.v1.RationalePushH\x00R\x04push\x12:\n" +
 	"\bhandover\x18\n" +
 	" \x01(\v2\x1c.declog.v1.RationaleHandoverH\x00R\bhandover\x12J\n" +
 	"\x0ehandover_reply\x18\v \x01(\v2!.declog.v1.RationaleHandoverReplyH\x00R\rhandoverReplyB\x06\n" +
-	"\x04body\"\x84\x01\n" +
-	"\x0eRationaleOffer\x122\n" +
-	"\x06bundle\x18\x01 \x01(\v2\x1a.declog.v1.RationaleBundleR\x06bundle\x12&\n" +
-	"\x05shard\x18\x02 \x01(\v2\x10.declog.v1.ShardR\x05shard\x12\x16\n" +
-	"\x06packed\x18\x03 \x01(\fR\x06packed\"i\n" +
-	"\x0eRationaleReply\x12\x1d\n" +
+	"\x04bodyJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x98\x01\n" +
+	"\rRationalePush\x12/\n" +
+	"\bencoding\x18\x01 \x01(\v2\x13.declog.v1.EncodingR\bencoding\x12\x1d\n" +
 	"\n" +
-	"shard_root\x18\x01 \x01(\fR\tshardRoot\x128\n" +
-	"\bprogress\x18\x02 \x01(\x0e2\x1c.declog.v1.RationaleProgressR\bprogress*\xda\x01\n" +
-	"\x11RationaleProgress\x12\"\n" +
-	"\x1eRATIONALE_PROGRESS_UNSPECIFIED\x10\x00\x12\x1e\n" +
-	"\x1aRATIONALE_PROGRESS_MISSING\x10\x01\x12\x1d\n" +
-	"\x19RATIONALE_PROGRESS_STORED\x10\x02\x12\x1e\n" +
-	"\x1aRATIONALE_PROGRESS_CHECKED\x10\x03\x12\x1e\n" +
-	"\x1aRATIONALE_PROGRESS_DURABLE\x10\x04\x12\"\n" +
-	"\x1eRATIONALE_PROGRESS_OVER_BUDGET\x10\x05B\x9e\x01\n" +
+	"shard_data\x18\x02 \x01(\fR\tshardData\x12\x1f\n" +
+	"\vshard_proof\x18\x03 \x01(\fR\n" +
+	"shardProof\x12\x16\n" +
+	"\x06packed\x18\x04 \x01(\fR\x06packedB\x9e\x01\n" +
 	"\rcom.declog.v1B\x0eRationaleProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -1022,50 +892,43 @@ func file_declog_v1_rationale_proto_rawDescGZIP() []byte {
 	return file_declog_v1_rationale_proto_rawDescData
 }
 
-var file_declog_v1_rationale_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_rationale_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_declog_v1_rationale_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_declog_v1_rationale_proto_goTypes = []any{
-	(RationaleProgress)(0),            // 0: declog.v1.RationaleProgress
-	(*RationaleBundle)(nil),           // 1: declog.v1.RationaleBundle
-	(*RationaleHeights)(nil),          // 2: declog.v1.RationaleHeights
-	(*RationaleAcknowledgements)(nil), // 3: declog.v1.RationaleAcknowledgements
-	(*RationaleState)(nil),            // 4: declog.v1.RationaleState
-	(*RationaleAuthor)(nil),           // 5: declog.v1.RationaleAuthor
-	(*RationaleCandidate)(nil),        // 6: declog.v1.RationaleCandidate
-	(*RationaleHandover)(nil),         // 7: declog.v1.RationaleHandover
-	(*HandedOverRationale)(nil),       // 8: declog.v1.HandedOverRationale
-	(*RationaleHandoverReply)(nil),    // 9: declog.v1.RationaleHandoverReply
-	(*RationaleMessage)(nil),          // 10: declog.v1.RationaleMessage
-	(*RationaleOffer)(nil),            // 11: declog.v1.RationaleOffer
-	(*RationaleReply)(nil),            // 12: declog.v1.RationaleReply
-	(*Encoding)(nil),                  // 13: declog.v1.Encoding
-	(*IndexRange)(nil),                // 14: declog.v1.IndexRange
-	(*Shard)(nil),                     // 15: declog.v1.Shard
+	(*RationaleBundle)(nil),           // 0: declog.v1.RationaleBundle
+	(*RationaleHeights)(nil),          // 1: declog.v1.RationaleHeights
+	(*RationaleAcknowledgements)(nil), // 2: declog.v1.RationaleAcknowledgements
+	(*RationaleState)(nil),            // 3: declog.v1.RationaleState
+	(*RationaleAuthor)(nil),           // 4: declog.v1.RationaleAuthor
+	(*RationaleCandidate)(nil),        // 5: declog.v1.RationaleCandidate
+	(*RationaleHandover)(nil),         // 6: declog.v1.RationaleHandover
+	(*HandedOverRationale)(nil),       // 7: declog.v1.HandedOverRationale
+	(*RationaleHandoverReply)(nil),    // 8: declog.v1.RationaleHandoverReply
+	(*RationaleMessage)(nil),          // 9: declog.v1.RationaleMessage
+	(*RationalePush)(nil),             // 10: declog.v1.RationalePush
+	(*Encoding)(nil),                  // 11: declog.v1.Encoding
+	(*IndexRange)(nil),                // 12: declog.v1.IndexRange
 }
 var file_declog_v1_rationale_proto_depIdxs = []int32{
-	13, // 0: declog.v1.RationaleBundle.encoding:type_name -> declog.v1.Encoding
-	2,  // 1: declog.v1.RationaleBundle.heights:type_name -> declog.v1.RationaleHeights
-	14, // 2: declog.v1.RationaleHeights.signed:type_name -> declog.v1.IndexRange
-	14, // 3: declog.v1.RationaleHeights.converted:type_name -> declog.v1.IndexRange
-	1,  // 4: declog.v1.RationaleAcknowledgements.checked:type_name -> declog.v1.RationaleBundle
-	5,  // 5: declog.v1.RationaleState.authors:type_name -> declog.v1.RationaleAuthor
-	1,  // 6: declog.v1.RationaleState.unsealed:type_name -> declog.v1.RationaleBundle
-	1,  // 7: declog.v1.RationaleAuthor.last_durable:type_name -> declog.v1.RationaleBundle
-	6,  // 8: declog.v1.RationaleAuthor.candidates:type_name -> declog.v1.RationaleCandidate
-	1,  // 9: declog.v1.RationaleCandidate.bundle:type_name -> declog.v1.RationaleBundle
-	8,  // 10: declog.v1.RationaleHandover.rationales:type_name -> declog.v1.HandedOverRationale
-	11, // 11: declog.v1.RationaleMessage.offer:type_name -> declog.v1.RationaleOffer
-	12, // 12: declog.v1.RationaleMessage.reply:type_name -> declog.v1.RationaleReply
-	7,  // 13: declog.v1.RationaleMessage.handover:type_name -> declog.v1.RationaleHandover
-	9,  // 14: declog.v1.RationaleMessage.handover_reply:type_name -> declog.v1.RationaleHandoverReply
-	1,  // 15: declog.v1.RationaleOffer.bundle:type_name -> declog.v1.RationaleBundle
-	15, // 16: declog.v1.RationaleOffer.shard:type_name -> declog.v1.Shard
-	0,  // 17: declog.v1.RationaleReply.progress:type_name -> declog.v1.RationaleProgress
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 0: declog.v1.RationaleBundle.encoding:type_name -> declog.v1.Encoding
+	1,  // 1: declog.v1.RationaleBundle.heights:type_name -> declog.v1.RationaleHeights
+	12, // 2: declog.v1.RationaleHeights.signed:type_name -> declog.v1.IndexRange
+	12, // 3: declog.v1.RationaleHeights.converted:type_name -> declog.v1.IndexRange
+	0,  // 4: declog.v1.RationaleAcknowledgements.checked:type_name -> declog.v1.RationaleBundle
+	4,  // 5: declog.v1.RationaleState.authors:type_name -> declog.v1.RationaleAuthor
+	0,  // 6: declog.v1.RationaleState.unsealed:type_name -> declog.v1.RationaleBundle
+	0,  // 7: declog.v1.RationaleAuthor.last_durable:type_name -> declog.v1.RationaleBundle
+	5,  // 8: declog.v1.RationaleAuthor.candidates:type_name -> declog.v1.RationaleCandidate
+	0,  // 9: declog.v1.RationaleCandidate.bundle:type_name -> declog.v1.RationaleBundle
+	7,  // 10: declog.v1.RationaleHandover.rationales:type_name -> declog.v1.HandedOverRationale
+	10, // 11: declog.v1.RationaleMessage.push:type_name -> declog.v1.RationalePush
+	6,  // 12: declog.v1.RationaleMessage.handover:type_name -> declog.v1.RationaleHandover
+	8,  // 13: declog.v1.RationaleMessage.handover_reply:type_name -> declog.v1.RationaleHandoverReply
+	11, // 14: declog.v1.RationalePush.encoding:type_name -> declog.v1.Encoding
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_rationale_proto_init() }
@@ -1078,8 +941,7 @@ func file_declog_v1_rationale_proto_init() {
 	file_declog_v1_repair_proto_init()
 	file_declog_v1_rationale_proto_msgTypes[2].OneofWrappers = []any{}
 	file_declog_v1_rationale_proto_msgTypes[9].OneofWrappers = []any{
-		(*RationaleMessage_Offer)(nil),
-		(*RationaleMessage_Reply)(nil),
+		(*RationaleMessage_Push)(nil),
 		(*RationaleMessage_Handover)(nil),
 		(*RationaleMessage_HandoverReply)(nil),
 	}
@@ -1088,14 +950,13 @@ func file_declog_v1_rationale_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_rationale_proto_rawDesc), len(file_declog_v1_rationale_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   12,
+			NumEnums:      0,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_declog_v1_rationale_proto_goTypes,
 		DependencyIndexes: file_declog_v1_rationale_proto_depIdxs,
-		EnumInfos:         file_declog_v1_rationale_proto_enumTypes,
 		MessageInfos:      file_declog_v1_rationale_proto_msgTypes,
 	}.Build()
 	File_declog_v1_rationale_proto = out.File

@@ -1,0 +1,121 @@
+package rationale
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const (
+	// maxBatchBytes bounds the time for which the coding of a batch delays its ballot.
+	maxBatchBytes = 256 << 10
+	// maxInlineQuotaBytes is the usage of the block quota from which no text goes inline.
+	// The remainder is for the ballots in flight and for statements.
+	maxInlineQuotaBytes = 3 << 20
+	// validatorsPerIntervalBlock is the number of validators for which the interval of batches grows by one block.
+	validatorsPerIntervalBlock = 32
+)
+
+// GetBatchInterval returns the number of blocks from one batch of a busy author to its next. All authors cut theirs
+// with the votes on the blocks whose heights are multiples of it, because a decision waits for its slowest voter.
+func GetBatchInterval(validatorCount int) uint64 {
+	return uint64(max(validatorCount/validatorsPerIntervalBlock, 1))
+}
+
+// Selection gathers the texts of one ballot.
+type Selection struct {
+	author   *Author
+	isInline bool
+	// freeBytes is 0 if the ballot takes no texts.
+	freeBytes int
+	sections  []*Section
+}
+
+// StartSelection decides how the next ballot carries texts. isUrgent means that a vote cannot wait for a batch.
+func (a *Author) StartSelection(isUrgent bool) Selection {
+	usedBytes, _ := a.config.Outbox.GetAttemptQuota()
+	inlineBytes, batchBytes := min(ballot.MaxInlineRationaleBytes, maxInlineQuotaBytes-usedBytes), a.getBatchCapacity()
+	switch {
+	case a.isQueueNext:
+	case (isUrgent || a.isStalled || batchBytes < maxSectionBytes) && inlineBytes >= maxSectionBytes:
+		return Selection{author: a, isInline: true, freeBytes: inlineBytes}
+	case batchBytes >= maxSectionBytes && a.isCutDue():
+		return Selection{author: a, freeBytes: batchBytes}
+	}
+	return Selection{author: a}
+}
+
+// isCutDue also holds for the first batch of an interval, so a light load never waits.
+func (a *Author) isCutDue() bool {
+	interval := GetBatchInterval(a.config.Log.Committee.GetSize())
+	return a.proposedHeight%interval == 0 || a.proposedHeight/interval != a.cutHeight/interval ||
+		!a.config.HasUnfinalizedContent()
+}
+
+// getBatchCapacity returns the bytes of ciphertext that the ledger would admit in a further batch.
+func (a *Author) getBatchCapacity() int {
+	allowance := a.config.Ledger.GetRationaleAllowance(a.config.Self)
+	for _, batch := range a.batches {
+		if !batch.isAdmitted {
+			allowance.BatchCount, allowance.Bytes = allowance.BatchCount-1, allowance.Bytes-batch.packedSize
+		}
+	}
+	if allowance.BatchCount <= 0 {
+		return 0
+	}
+	return int(min(allowance.Bytes-int64(headerBytes), maxBatchBytes))
+}
+
+// TakesTexts reports whether the ballot has room for any text.
+func (s *Selection) TakesTexts() bool { return s.freeBytes > 0 }
+
+// AddSection reports whether the ballot may have the votes of section, and returns by how much that enlarges it.
+// That is at most maxBallotBytes.
+func (s *Selection) AddSection(section *Section, maxBallotBytes int) (ballotBytes int, isAdded bool) {
+	if slices.Contains(s.sections, section) {
+		return 0, true
+	}
+	size := len(section.record.GetCiphertext())
+	if s.isInline {
+		ballotBytes = size
+	}
+	if !s.author.config.Syncer.IsSynced(section.syncNumber) || size > s.freeBytes || ballotBytes > maxBallotBytes {
+		return 0, false
+	}
+	s.sections, s.freeBytes = append(s.sections, section), s.freeBytes-size
+	return ballotBytes, true
+}
+
+// FinishBallot sets the inline texts or the batch of the ballot with this sequence. It must follow the last AddSection.
+func (s *Selection) FinishBallot(body *pb.Ballot, sequence uint64) {
+	a := s.author
+	if len(s.sections) == 0 {
+		if rationales := a.queue.findDue(); rationales != nil {
+			body.RationaleBatch = a.queue.pushBatch(rationales).Encode()
+		}
+		a.isQueueNext = false
+		return
+	}
+	ciphertexts := make([][]byte, len(s.sections))
+	for index, section := range s.sections {
+		ciphertexts[index] = section.record.GetCiphertext()
+	}
+	if s.isInline {
+		if body.RationaleCiphertexts = bytes.Join(ciphertexts, nil); a.isStalled && a.config.Store.GetRationaleQueueUsage() == 0 {
+			a.queueSection(s.sections[0]) // Only a batch can end the stall.
+		}
+	} else {
+		batch := a.pusher.pushBatch(ciphertexts, nil)
+		for _, section := range s.sections {
+			section.batchCount++
+		}
+		body.RationaleBatch, a.cutHeight = batch.Encode(), a.proposedHeight
+		a.batches = append(a.batches, &sentBatch{
+			root: batch.ShardRoot, packedSize: int64(batch.PackedSize), sections: s.sections,
+			sequence: sequence, sentAt: a.config.GetElapsed(),
+		})
+	}
+	a.isQueueNext = a.HasUnsent()
+}
