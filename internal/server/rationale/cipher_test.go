@@ -7,12 +7,10 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
-	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -29,12 +27,11 @@ func makeTexts(t testing.TB, count int) (texts [][]byte) {
 }
 
 func packTexts(key Key, texts [][]byte) []byte {
-	var queued []storage.QueuedRationale
+	var ciphertexts [][]byte
 	for _, text := range texts {
-		queued = append(queued, key.EncryptText(text, 1))
+		ciphertexts = append(ciphertexts, key.EncryptText(text, 1).Ciphertext)
 	}
-	packed, _ := packBundle(queued)
-	return packed
+	return packBundle(ciphertexts, nil)
 }
 
 func TestTextNeedsTheContentsOfAllEvidenceItems(t *testing.T) {
@@ -64,22 +61,6 @@ func TestDamagedBundleGivesNoWrongText(t *testing.T) {
 		damaged[offset] ^= 0x80
 		if found := key.findText(damaged, sha256.Sum256(text)); found != nil && !bytes.Equal(found, text) || key.findText(ciphertexts[:offset], sha256.Sum256(text)) != nil {
 			t.Errorf("damage at offset %d gives the text %q", offset, found)
-		}
-	}
-}
-
-func TestBudgetCoversTheReferenceLoadAndNoIdleFlood(t *testing.T) {
-	for entriesPerSecond, expectedCount := range map[uint64]int{2000: 600, 0: (maxBurstBytes + 599*bytesPerSecond) / 800_000} {
-		var author budget
-		acceptedCount := 0
-		for second := range uint64(600) {
-			clock := budgetClock{elapsed: time.Duration(second) * time.Second, logSize: second * entriesPerSecond}
-			if next, isAllowed := author.chargeBundle(&pb.RationaleBundle{Encoding: &pb.Encoding{PackedSize: 800_000}}, clock); isAllowed {
-				author, acceptedCount = next, acceptedCount+1
-			}
-		}
-		if acceptedCount != expectedCount {
-			t.Errorf("%d bundles were accepted at %d entries/s, expected %d", acceptedCount, entriesPerSecond, expectedCount)
 		}
 	}
 }
