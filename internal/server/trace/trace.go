@@ -20,6 +20,8 @@ const (
 	DecisionAfter2Blocks
 	DecisionAfter3Blocks
 	DecisionAfter4Blocks
+	DecisionAfter5Blocks
+	DecisionAfter6Blocks
 	DecisionAfterMoreBlocks
 	VerdictReady
 	VerdictLacksBundle
@@ -56,7 +58,8 @@ const (
 
 var stepNames = [stepCount]string{
 	"ingress/to_ballot", "ingress/to_receipt",
-	"decision/2_blocks", "decision/3_blocks", "decision/4_blocks", "decision/more_blocks",
+	"decision/2_blocks", "decision/3_blocks", "decision/4_blocks", "decision/5_blocks", "decision/6_blocks",
+	"decision/more_blocks",
 	"verdict/ready", "verdict/lacks_bundle", "verdict/awaits_check", "verdict/awaits_judge",
 	"leader/certificate", "leader/round", "leader/timely_ballot", "leader/late_ballot",
 	"voter/execution", "voter/log_sync", "voter/safety_sync", "voter/vote",
