@@ -16,9 +16,6 @@ const (
 
 // Syncer groups all requests for durability into consecutive fsyncs of the store.
 type Syncer struct {
-	// BeforeSync, if not nil, runs before each sync, which covers its appends.
-	BeforeSync func()
-
 	environment *Environment
 	// startedCount and completedCount number the syncs. They differ while one is running, and after a failure.
 	startedCount, completedCount uint64
@@ -59,9 +56,6 @@ func (s *Syncer) RunAfterSharedSync(callback func()) {
 func (s *Syncer) startSync() {
 	if s.startedCount != s.completedCount || len(s.callbacks) == 0 {
 		return
-	}
-	if s.BeforeSync != nil {
-		s.BeforeSync()
 	}
 	s.startedCount, s.startedAt = s.startedCount+1, s.environment.GetElapsed()
 	callbacks := s.callbacks

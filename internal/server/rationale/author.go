@@ -32,7 +32,7 @@ const (
 // Invariants:
 //
 //  1. A ballot with a vote's digest has the text, either in the batch that it announces or inline. See Selection.
-//  2. Nothing about a text leaves before the sync of its vote, which the caller adds only after finality.
+//  2. Nothing about a text leaves before the ballot with its vote. The caller holds that until finality and any sync.
 //  3. A batch is pushed once. If it is late, its votes are repeated inline, which needs only the link to the leader.
 //     Its texts join the store's queue, whose batches show when the holders are reachable again.
 //
@@ -69,7 +69,7 @@ type sentBatch struct {
 	isAdmitted, isOvertaken bool
 }
 
-// NewAuthor restores the votes that an earlier run has stored. FlushTexts must precede each sync of the store.
+// NewAuthor restores the votes that an earlier run has stored.
 func NewAuthor(config Config, holder *Holder) *Author {
 	pusher := &pusher{config: config, holder: holder}
 	return &Author{
@@ -100,9 +100,6 @@ func (a *Author) getMaxTextBytes() int {
 	}
 	return MaxTextBytes
 }
-
-// FlushTexts stores the texts that would share a digest with later ones.
-func (a *Author) FlushTexts() { a.writer.flushGroup() }
 
 // FindVote returns the latest stored vote on the proposal, unless a finalized block has counted it.
 func (a *Author) FindVote(proposalID signing.Digest) (vote CastVote, isFound bool) {
@@ -207,6 +204,7 @@ func (a *Author) queueSection(section *Section) {
 
 // RunMaintenance ends the batches that are late, or whose ballots were lost.
 func (a *Author) RunMaintenance() {
+	a.writer.flushGroup() // No ballot takes a group whose proposals have ended.
 	now, height := a.config.GetElapsed(), a.config.Ledger.GetCheckpoint().GetHeight()
 	for index, batch := range slices.Backward(a.batches) {
 		if now < batch.sentAt+lateTimeout || !a.config.Outbox.IsSettled(batch.sequence) {

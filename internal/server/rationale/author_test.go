@@ -17,16 +17,6 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-func TestTextLeavesOnlyAfterItsSync(t *testing.T) {
-	for carrier, isUrgent := range map[string]bool{"batch": false, "inline": true} {
-		r := newScriptedReplica(t)
-		section, _ := r.addVote("the backup is recent")
-		r.requireCarrier(r.buildBallot(isUrgent, section), "nothing")
-		r.syncStore()
-		r.requireCarrier(r.buildBallot(isUrgent, section), carrier)
-	}
-}
-
 func TestTimelyValidatorsCheckTheBatchAndAllOthersGetTheirShards(t *testing.T) {
 	const firstTimely = 21
 	r, proposed := newScriptedReplica(t), &ledger.Batch{Ballots: make([]ledger.BatchBallot, 43)}
@@ -36,7 +26,6 @@ func TestTimelyValidatorsCheckTheBatchAndAllOthersGetTheirShards(t *testing.T) {
 	r.author.HandleProposed(12, proposed)
 	section, _ := r.addVote("first text")
 	r.addVote("second text")
-	r.syncStore()
 	batch := require.Value(ballot.DecodeRationaleBatch(r.buildBallot(false, section, section).GetRationaleBatch()))
 	checkerCount := 1
 	for peer, push := range r.pushes {
@@ -63,13 +52,13 @@ func TestBusyAuthorCutsOnlyAtMultiplesOfTheInterval(t *testing.T) {
 		carrier string
 	}{{11, "batch"}, {12, "batch"}, {13, "nothing"}, {14, "batch"}, {15, "nothing"}, {17, "batch"}} {
 		r.author.HandleProposed(step.height, &ledger.Batch{})
-		r.requireCarrier(r.buildBallot(false, r.addSyncedVote()), step.carrier)
+		r.requireCarrier(r.buildBallot(false, r.addSection()), step.carrier)
 	}
 }
 
 func TestLateBatchMakesTextsInlineUntilABatchIsDurable(t *testing.T) {
 	r := newScriptedReplica(t)
-	section := r.addSyncedVote()
+	section := r.addSection()
 	r.admitBatch(r.buildBallot(false, section))
 	r.now += time.Minute
 	if r.author.RunMaintenance(); !section.AwaitsBatch() {
@@ -80,20 +69,20 @@ func TestLateBatchMakesTextsInlineUntilABatchIsDurable(t *testing.T) {
 		t.Fatal("the batch is not late")
 	}
 	r.requireCarrier(r.buildBallot(false, section), "inline")
-	probe := r.buildBallot(false, r.addSyncedVote())
+	probe := r.buildBallot(false, r.addSection())
 	r.requireCarrier(probe, "batch")
 	admitted := r.admitBatch(probe)
 	if admitted[0].Signed == (ballot.HeightRange{}) {
 		t.Fatal("the second ballot announces a batch with votes, expected the queue's batch")
 	}
-	r.requireCarrier(r.buildBallot(false, r.addSyncedVote()), "inline")
+	r.requireCarrier(r.buildBallot(false, r.addSection()), "inline")
 	r.finalizeBlock(ledger.RationaleActivity{Durable: admitted})
-	r.requireCarrier(r.buildBallot(false, r.addSyncedVote()), "batch")
+	r.requireCarrier(r.buildBallot(false, r.addSection()), "batch")
 }
 
 func TestBatchIsNotLateBeforeItsTimeout(t *testing.T) {
 	r := newScriptedReplica(t)
-	section := r.addSyncedVote()
+	section := r.addSection()
 	r.admitBatch(r.buildBallot(false, section))
 	r.now, r.height = lateTimeout-1, r.height+100
 	if r.author.RunMaintenance(); !section.AwaitsBatch() {
@@ -103,9 +92,9 @@ func TestBatchIsNotLateBeforeItsTimeout(t *testing.T) {
 
 func TestLostBallotAndOvertakenBatchCauseNoStall(t *testing.T) {
 	r := newScriptedReplica(t)
-	overtaken, lost := r.addSyncedVote(), r.addSyncedVote()
+	overtaken, lost := r.addSection(), r.addSection()
 	r.admitBatch(r.buildBallot(false, overtaken))
-	r.finalizeBlock(ledger.RationaleActivity{Durable: r.admitBatch(r.buildBallot(false, r.addSyncedVote()))})
+	r.finalizeBlock(ledger.RationaleActivity{Durable: r.admitBatch(r.buildBallot(false, r.addSection()))})
 	r.buildBallot(false, lost)
 	r.finalizeBlock(ledger.RationaleActivity{})
 	r.now += lateTimeout
@@ -120,9 +109,9 @@ func TestTextsGoInlineWhenNoBatchCanHelp(t *testing.T) {
 		"failed terms":    func(r *scriptedReplica) { r.author.EnterTerm(); r.author.EnterTerm() },
 		"no batch count":  func(r *scriptedReplica) { r.allowance.BatchCount = 0 },
 		"no budget":       func(r *scriptedReplica) { r.allowance.Bytes = 1 << 10 },
-		"batch in flight": func(r *scriptedReplica) { r.allowance.BatchCount = 1; r.buildBallot(false, r.addSyncedVote()) },
+		"batch in flight": func(r *scriptedReplica) { r.allowance.BatchCount = 1; r.buildBallot(false, r.addSection()) },
 		"ignored batch": func(r *scriptedReplica) {
-			batch := require.Value(ballot.DecodeRationaleBatch(r.buildBallot(false, r.addSyncedVote()).GetRationaleBatch()))
+			batch := require.Value(ballot.DecodeRationaleBatch(r.buildBallot(false, r.addSection()).GetRationaleBatch()))
 			r.finalizeBlock(ledger.RationaleActivity{Ignored: []ledger.IgnoredRationales{{
 				OrderedRationales: ledger.OrderedRationales{RationaleBatch: batch, Author: testSelf}, Err: errors.ErrUnsupported,
 			}}})
@@ -131,7 +120,7 @@ func TestTextsGoInlineWhenNoBatchCanHelp(t *testing.T) {
 		t.Run(cause, func(t *testing.T) {
 			r := newScriptedReplica(t)
 			apply(r)
-			r.requireCarrier(r.buildBallot(false, r.addSyncedVote()), "inline")
+			r.requireCarrier(r.buildBallot(false, r.addSection()), "inline")
 		})
 	}
 }
@@ -139,17 +128,17 @@ func TestTextsGoInlineWhenNoBatchCanHelp(t *testing.T) {
 func TestInlineTextsStayWithinTheBlockQuota(t *testing.T) {
 	r := newScriptedReplica(t)
 	r.quotaBytes = maxInlineQuotaBytes
-	r.requireCarrier(r.buildBallot(true, r.addSyncedVote()), "batch")
+	r.requireCarrier(r.buildBallot(true, r.addSection()), "batch")
 	r.allowance.BatchCount = 0
-	r.requireCarrier(r.buildBallot(true, r.addSyncedVote()), "nothing")
+	r.requireCarrier(r.buildBallot(true, r.addSection()), "nothing")
 }
 
 func TestRestartedAuthorHasTheSameVotesUntilTheyCount(t *testing.T) {
 	r := newScriptedReplica(t)
 	section, _ := r.addVote("first text")
 	r.addVote("second text")
-	r.syncStore()
 	expected := r.buildBallot(true, section).GetRationaleCiphertexts()
+	r.syncStore()
 	r.restartAfterPowerLoss()
 	r.answered[makeProposalID(2)] = true
 	r.finalizeBlock(ledger.RationaleActivity{})
@@ -172,7 +161,8 @@ func TestRestartedAuthorHasTheSameVotesUntilTheyCount(t *testing.T) {
 
 func TestReplayOfEarlierBlocksDeletesNoVote(t *testing.T) {
 	r := newScriptedReplica(t)
-	r.addSyncedVote()
+	r.addSection()
+	r.syncStore()
 	r.restartAfterPowerLoss()
 	r.height, r.answered[makeProposalID(1)] = 0, true // The ledger does not have the proposal yet.
 	r.finalizeBlock(ledger.RationaleActivity{})
@@ -216,14 +206,13 @@ func TestTextBeyondItsLimitIsTruncatedAndMarked(t *testing.T) {
 		r := newScriptedReplica(t)
 		apply(r)
 		section, stored := r.addVote(text.String())
-		r.syncStore()
 		prefix, isMarked := strings.CutSuffix(stored, TruncationMarker)
 		isInRange := len(stored) <= expectedBytes && len(stored) > expectedBytes-utf8.UTFMax
 		if !isMarked || !isInRange || !utf8.ValidString(stored) || !strings.HasPrefix(text.String(), prefix) || r.author.CountTruncated() != 1 {
 			t.Errorf("the text has %d bytes and isMarked = %t, expected a marked prefix of %d", len(stored), isMarked, expectedBytes)
 		}
-		cast, _ := r.author.FindVote(makeProposalID(1))
 		inline := r.buildBallot(true, section).GetRationaleCiphertexts()
+		cast, _ := r.author.FindVote(makeProposalID(1))
 		if found := (Key{}).findText(inline, signing.Digest(cast.GetVote().GetRationaleDigest())); string(found) != stored {
 			t.Errorf("the ballot has a text of %d bytes, expected %d", len(found), len(stored))
 		}

@@ -128,7 +128,6 @@ func (r *scriptedReplica) FindPendingRationales(position ballot.Position) *ledge
 }
 
 func (r *scriptedReplica) syncStore() {
-	r.author.FlushTexts()
 	require.NoError(r.t, r.store.Sync())
 	r.syncCount++
 }
@@ -168,9 +167,10 @@ func (r *scriptedReplica) addVote(text string) (*Section, string) {
 	return r.author.AddText(Encrypt(Key{}, proposalID, vote.GetVerdict(), text), vote, signing.Digest{}, signing.Digest{})
 }
 
-func (r *scriptedReplica) addSyncedVote() *Section {
+// addSection returns the section of one further vote.
+func (r *scriptedReplica) addSection() *Section {
 	section, _ := r.addVote(fmt.Sprint("text ", r.voteCount))
-	r.syncStore()
+	r.author.writer.flushGroup()
 	return section
 }
 

@@ -77,11 +77,17 @@ func (s *Selection) AddSection(section *Section, maxBallotBytes int) (ballotByte
 	if slices.Contains(s.sections, section) {
 		return 0, true
 	}
+	if !s.TakesTexts() {
+		return 0, false
+	}
+	if section == s.author.writer.open {
+		s.author.writer.flushGroup()
+	}
 	size := len(section.record.GetCiphertext())
 	if s.isInline {
 		ballotBytes = size
 	}
-	if !s.author.config.Syncer.IsSynced(section.syncNumber) || size > s.freeBytes || ballotBytes > maxBallotBytes {
+	if size > s.freeBytes || ballotBytes > maxBallotBytes {
 		return 0, false
 	}
 	s.sections, s.freeBytes = append(s.sections, section), s.freeBytes-size

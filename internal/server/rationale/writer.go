@@ -23,11 +23,11 @@ const (
 // Section is one text with its own digest, or a group of endorsements with a shared one, together with the votes.
 // It is the unit that a batch or a ballot carries.
 type Section struct {
-	// SharedDigest is zero unless the texts share it. It is final once the Section is synced.
+	// SharedDigest is zero unless the texts share it. It is final once a Selection has the Section.
 	SharedDigest signing.Digest
 	record       *pb.CastVotes
-	// storeSequence identifies the record in the store. syncNumber is the sync that makes it durable.
-	storeSequence, syncNumber uint64
+	// storeSequence identifies the record in the store.
+	storeSequence uint64
 	// openCount is the number of the first votes that may not count yet.
 	openCount int
 	// batchCount is the number of this run's batches that have the Section, and are neither durable nor late.
@@ -43,11 +43,12 @@ type CastVote struct {
 	Section *Section
 }
 
-// writer stores votes together with their texts. The endorsements between two syncs form a group with one digest,
+// writer stores votes together with their texts. The endorsements between two cuts form a group with one digest,
 // because the leader sends every byte of a ballot to all validators.
 //
-// Invariant: a Section is synced before a ballot has one of its votes, and stays in the store until they all count or
-// their proposals have ended. The first ordered verdict is final, so after a restart only the same vote and text help.
+// Invariant: a Section is appended before a ballot has one of its votes, and stays in the store until they all count or
+// their proposals have ended. The first ordered verdict is final, so a restarted validator repeats the same vote and text.
+// Only a dissent waits for the sync. If a crash loses an endorsement, the judge is called again, which cannot improve on it.
 type writer struct {
 	config Config
 	// sections has those in the store, oldest first. byteCount is the size of their ciphertexts and the open group's.
@@ -73,14 +74,14 @@ func newWriter(config Config) *writer {
 	return w
 }
 
-// addText sets the digest of cast.Vote or the Section's SharedDigest, at the latest before the next sync.
+// addText sets the digest of cast.Vote or the Section's SharedDigest, at the latest in flushGroup.
 func (w *writer) addText(text *Encrypted, cast *pb.CastVote) *Section {
 	size := len(text.ciphertext) + sha256.Size
 	if !text.isShared || len(w.texts) == maxSharedTextCount || w.openBytes+size > maxGroupBytes {
 		w.flushGroup()
 	}
 	if w.open == nil {
-		w.open = &Section{record: &pb.CastVotes{}, syncNumber: w.config.Syncer.GetNextSyncNumber()}
+		w.open = &Section{record: &pb.CastVotes{}}
 	}
 	section := w.open
 	section.record.Votes, section.record.Height = append(section.record.Votes, cast), w.config.Ledger.GetCheckpoint().GetHeight()

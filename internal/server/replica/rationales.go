@@ -21,7 +21,6 @@ func (r *Replica) connectRationales() {
 	}
 	r.rationales.holder = rationale.NewHolder(config)
 	r.rationales.author = rationale.NewAuthor(config, r.rationales.holder)
-	r.syncer.BeforeSync = r.rationales.author.FlushTexts
 }
 
 func (p *rationaleParts) handleProposed(block execution.ProposedBlock) {

@@ -57,7 +57,7 @@ type Voter struct {
 //
 //  1. Until isRemoved is set, the task is in Voter.tasks, and either in Voter.orderedTasks or parked.
 //  2. It makes statements only while findPosition finds a position.
-//  3. It acknowledges its shard only after the sync shardSyncNumber, and sends its vote only after the sync voteSyncNumber and that of its text.
+//  3. It acknowledges its shard only after the sync shardSyncNumber, and sends its vote only after the sync voteSyncNumber.
 //  4. sent is not proof of delivery. RequeueLost repeats what the ledger lacks once the ballot sentSequence is settled.
 //
 // States:
