@@ -21,7 +21,11 @@ func (c *checker) checkFullCertificates() {
 
 // verifyFullCertificates covers the decisions from firstIndex on, and uses only the blocks from firstHeight on.
 func (c *checker) verifyFullCertificates(firstIndex, firstHeight uint64) error {
-	return c.visitFullCertificates(c.entries[firstIndex:c.checkpoint.GetHeader().GetCheckpoint().GetLogSize()], firstHeight, func(*pb.Certificate) {})
+	return c.visitFullCertificates(c.listCertifiedEntries()[firstIndex:], firstHeight, func(*pb.Certificate) {})
+}
+
+func (c *checker) listCertifiedEntries() []*verify.Decision {
+	return c.entries[:c.checkpoint.GetHeader().GetCheckpoint().GetLogSize()]
 }
 
 func (c *checker) visitFullCertificates(decisions []*verify.Decision, firstHeight uint64, visit func(*pb.Certificate)) error {

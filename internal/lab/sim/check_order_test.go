@@ -39,6 +39,8 @@ type checker struct {
 	// entries is the longest prefix of the log that an honest replica has served.
 	entries      []*verify.Decision
 	indexesByKey map[string]uint64
+	// texts holds the rationales that the judges have given.
+	texts map[judgedCase][]string
 	// checkpoint certifies entries.
 	checkpoint *pb.QuorumCertificate
 }
@@ -65,7 +67,7 @@ type processObservation struct {
 
 func newChecker(s *simulation) *checker {
 	return &checker{
-		simulation: s, verifier: verify.New(s.log),
+		simulation: s, verifier: verify.New(s.log), texts: map[judgedCase][]string{},
 		blocks: map[signing.Digest]*proposedBlock{}, blocksByVote: map[signing.Digest]*proposedBlock{},
 		blocksByHeight: map[uint64][]*proposedBlock{}, signedBlocks: map[signedView]signing.Digest{}, indexesByKey: map[string]uint64{},
 	}
@@ -135,6 +137,7 @@ func (c *checker) observeMessage(p *process, message *pb.PeerMessage) {
 			c.observeVote(p, c.blocks[id])
 		}
 		c.checkShardsAreDurable(p, signed)
+		c.checkRationaleShardsAreDurable(p, signed)
 		c.checkVotesFollowCount(p, signed)
 	}
 }

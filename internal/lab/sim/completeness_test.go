@@ -123,7 +123,7 @@ func TestEmptyDiskWaitsForTheHotShardsOfOnlyOneSealedSegment(t *testing.T) {
 // checkCompletenessDespiteWithheldShards drops the messages from one validator to another that isWithheld selects.
 // Each shard is repaired after a delay, and by then the next one is missing.
 func (s *simulation) checkCompletenessDespiteWithheldShards(isWithheld func(*pb.PeerMessage) bool) error {
-	s.startClusterWithConfig(committee{validatorCount: 4}, addRationales)
+	s.startCluster(committee{validatorCount: 4})
 	s.startSteadyLoad(100 * time.Millisecond)
 	target, author := s.nodes[0], s.nodes[1]
 	s.runUntil(repairTimeout, pollInterval, target.findStatusError)
@@ -143,7 +143,7 @@ func (s *simulation) checkCompletenessDespiteWithheldShards(isWithheld func(*pb.
 }
 
 func TestHistoryIsCompleteAlthoughOneAuthorWithholdsItsRationaleShards(t *testing.T) {
-	runWithoutHeal(t, func(s *simulation) { requireNoError(s.checkCompletenessDespiteWithheldShards(isRationaleMessage)) })
+	runWithoutHeal(t, func(s *simulation) { requireNoError(s.checkCompletenessDespiteWithheldShards(isRationalePush)) })
 }
 
 func TestHistoryIsCompleteAlthoughOneIngressWithholdsItsShards(t *testing.T) {

@@ -1,17 +1,16 @@
 package sim
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
-	"github.com/pilgrim-cloud/declog/judge"
-	"github.com/pilgrim-cloud/declog/justification"
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -26,18 +25,15 @@ func TestRationaleSurvivesTheLossOfItsAuthorRightAfterTheVote(t *testing.T) {
 	})
 }
 
-func TestVoteWaitsWhileItsRationaleCannotBeDispersed(t *testing.T) {
+func TestVoteCountsOnlyWithADurableRationale(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startClusterWithFastJudge()
-		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
-			if len(listVotes(message.GetBallot())) > 0 {
-				s.failf("a vote was sent before its rationale was durable")
-			}
-			return isRationaleMessage(message)
-		}
+		s.network.dropsMessage = isRationalePush
 		s.runFor(time.Second)
 		submitted := s.submit(requestOptions{})
-		s.runFor(time.Second)
+		if s.runFor(time.Second); submitted.receipt != nil {
+			s.failf("a vote counted before its rationale was durable")
+		}
 		s.network.dropsMessage = nil
 		if outcome := submitted.waitForOutcome(3 * time.Second); outcome != pb.Outcome_OUTCOME_COMMITTED {
 			s.failf("the outcome is %v, expected a commit", outcome)
@@ -45,26 +41,21 @@ func TestVoteWaitsWhileItsRationaleCannotBeDispersed(t *testing.T) {
 	})
 }
 
-// The judges exceed their budgets, also after a restart has made validator 0 forget its own.
-func TestVotesBeyondTheBudgetOmitTheirRationales(t *testing.T) {
+// The judge of validator 0 exceeds its budget, also after a restart.
+func TestVotesBeyondTheBudgetHaveTruncatedRationales(t *testing.T) {
 	const proposalCount, textBytes = 700, 60 << 10
 	runWithoutHeal(t, func(s *simulation) {
 		s.createCluster(committee{validatorCount: 4, retention: longRetention})
 		for _, n := range s.nodes {
 			n.hotBytes = 1 << 30
 		}
-		s.nodes[0].editConfig = func(_ *process, config *replica.Config) {
-			judgeCase := config.Judge
-			config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
-				judgeCase(judged, func(judgment judge.Judgment, err error) {
-					text := make([]byte, 0, textBytes)
-					for digest := sha256.Sum256(judged.ProposalID[:]); len(text) < textBytes; digest = sha256.Sum256(digest[:]) {
-						text = hex.AppendEncode(text, digest[:])
-					}
-					done(judge.Judgment{Vote: judgment.Vote, Rationale: string(text)}, err)
-				})
+		s.nodes[0].editConfig = replaceRationales(func(proposalID signing.Digest) string {
+			text := make([]byte, 0, textBytes)
+			for digest := sha256.Sum256(proposalID[:]); len(text) < textBytes; digest = sha256.Sum256(digest[:]) {
+				text = hex.AppendEncode(text, digest[:])
 			}
-		}
+			return string(text)
+		})
 		s.startNodes()
 		s.checkCommitResumes()
 		s.nodes[3].kill() // Each commit needs the vote of validator 0.
@@ -77,12 +68,16 @@ func TestVotesBeyondTheBudgetOmitTheirRationales(t *testing.T) {
 				s.failf("a commit took %v, expected at most 1s", delay)
 			}
 			s.runUntilAnswered()
-			decisions, textCount := s.checker.entries[firstIndex:], 0
-			requireNoError(s.checker.visitFullCertificates(decisions, 0, func(certificate *pb.Certificate) {
-				textCount += len(require.Value(verify.ListRationales(certificate)))
-			}))
-			if textCount == 0 || textCount >= len(decisions) {
-				s.failf("%d of %d decisions have a rationale, expected some but not all", textCount, len(decisions))
+			fullCount, truncatedCount := 0, 0
+			for _, content := range s.checkRationalesAreReadable(s.checker.entries[firstIndex:]...) {
+				if bytes.HasSuffix(content, []byte(rationale.TruncationMarker)) {
+					truncatedCount++
+				} else if len(content) == textBytes {
+					fullCount++
+				}
+			}
+			if fullCount == 0 || truncatedCount == 0 || fullCount+truncatedCount < len(s.checker.entries[firstIndex:]) {
+				s.failf("%d texts are complete and %d truncated, expected some of both and one per decision", fullCount, truncatedCount)
 			}
 			s.nodes[0].kill()
 			s.nodes[0].start()
@@ -94,7 +89,7 @@ func TestVotesBeyondTheBudgetOmitTheirRationales(t *testing.T) {
 func TestSilentCheckersDelayVotesBriefly(t *testing.T) {
 	const maxLatency = 1500 * time.Millisecond
 	runScenario(t, func(s *simulation) {
-		s.startClusterWithConfig(committee{validatorCount: 22, byzantineCount: 2}, addRationales)
+		s.startCluster(committee{validatorCount: 22, byzantineCount: 2})
 		leaders := s.listLeaders(len(s.nodes))
 		s.runAfter(time.Second, func() { s.trackFault(s.blockLinks(leaders[:5], leaders[5:])) })
 		if worst := slices.Max(s.measureLatencies(leaders[5:], 40*time.Millisecond, 3*time.Second)); worst > maxLatency {

@@ -1,56 +1,42 @@
 package sim
 
 import (
-	"fmt"
-	"math"
 	"testing"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
-	"github.com/pilgrim-cloud/declog/judge"
-	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// Many verdicts arrive during the sync that precedes a ballot.
+// Many verdicts and pushes arrive during the sync that precedes a ballot.
 func TestEverySignedRationaleIsDurable(t *testing.T) {
 	runScenario(t, func(s *simulation) {
+		s.durabilityCheckRate = 0.5 // That checks each acknowledgement of a batch.
 		s.createCluster(committee{validatorCount: 4})
-		textCount, checkedCounts := 0, map[bool]int{}
-		for _, n := range s.nodes {
-			n.diskLatency, n.judgeLatency = 30*time.Millisecond, 100*time.Millisecond
-			n.editConfig = func(_ *process, config *replica.Config) {
-				judgeCase := config.Judge
-				config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
-					judgeCase(judged, func(judgment judge.Judgment, err error) {
-						textCount++
-						judgment.Rationale = fmt.Sprint("rationale ", textCount)
-						done(judgment, err)
-					})
-				}
-			}
-		}
+		applyFault(s.nodes, func(n *node) { n.diskLatency, n.judgeLatency = 30*time.Millisecond, 100*time.Millisecond }, nil)
 		s.startNodes()
-		wasQueued := map[signing.Digest]bool{}
+		checkedCounts := map[bool]int{}
 		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
-			for _, digest := range listRationaleDigests(message.GetBallot()) {
-				author := s.nodes[require.Value(ballot.Decode(message.GetBallot())).GetValidator()].process
-				_, liveErr := author.store.GetRationale(digest) // A shared digest has no plain text.
-				if !wasQueued[digest] || author.store.IsRationaleQueued(digest) {
-					s.failf("%v sent a vote before its rationale was durable", author)
-				}
-				checkedCounts[liveErr == nil]++
+			digests := listRationaleDigests(message.GetBallot())
+			if len(digests) == 0 {
+				return false
 			}
-			if message.GetRationale().GetOffer() != nil {
-				for _, n := range s.nodes {
-					queue, _ := n.process.store.PeekRationales(math.MaxInt)
-					for _, queued := range queue {
-						wasQueued[queued.Digest] = true
-					}
+			author, isShared := s.nodes[ballot.PeekValidator(message.GetBallot())].process, map[signing.Digest]bool{}
+			store, _ := s.checker.recoverDurableState(author)
+			for _, record := range store.ListCastVotes() {
+				if len(record.GetSharedDigest()) > 0 {
+					isShared[signing.Digest(record.GetSharedDigest())] = true
+				} else {
+					isShared[signing.Digest(record.GetVotes()[0].GetVote().GetRationaleDigest())] = false
 				}
+			}
+			for _, digest := range digests {
+				if _, isStored := isShared[digest]; !isStored {
+					s.failf("%v sent a vote before its rationale was synced", author)
+				}
+				checkedCounts[isShared[digest]]++
 			}
 			return false
 		}
@@ -59,7 +45,7 @@ func TestEverySignedRationaleIsDurable(t *testing.T) {
 		s.runFor(2 * time.Second)
 		stopLoad()
 		if s.network.dropsMessage = nil; len(checkedCounts) < 2 {
-			s.failf("the ballots had %d own and %d shared digests, expected both", checkedCounts[true], checkedCounts[false])
+			s.failf("the ballots had %d own and %d shared digests, expected both", checkedCounts[false], checkedCounts[true])
 		}
 	})
 }

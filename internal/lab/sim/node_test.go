@@ -160,7 +160,7 @@ func (n *node) startSession(memory *processMemory) {
 		n.editConfig(p, &config)
 	}
 	p.adversary = require.Value(adversary.New(adversary.Config{
-		Log: p.epoch, Self: p.self, Signer: p, Scheduler: p, Network: p, Judge: config.Judge, Seed: n.random.Uint64(), Mutator: n.mutator,
+		Log: p.epoch, Self: p.self, Signer: p, Scheduler: p, Network: p, Judge: p.recordTexts(config.Judge), Seed: n.random.Uint64(), Mutator: n.mutator,
 	}))
 	config.Network, config.Judge, config.Nonce = p.adversary, p.adversary.Judge, signing.Hash("nonce", fmt.Append(nil, n.random.Uint64()))
 	salt := config.Nonce
@@ -304,6 +304,7 @@ func (p *process) newJudgeFunc() voting.JudgeFunc {
 			selected = noisy
 		}
 		judgment, _ := selected.Decide(judged)
+		judgment.Rationale = formatRationale(p.validator, judged.ProposalID)
 		if source != nil {
 			source.recordVerdict(p.validator, judge.CheckJudgment(judged, judgment).Vote.GetVerdict())
 		}

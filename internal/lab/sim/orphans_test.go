@@ -23,7 +23,7 @@ type orphanScenario struct {
 }
 
 func runOrphanScenario(t *testing.T, script func(*orphanScenario)) {
-	runOrphanScenarioWithConfig(t, addRationales, script)
+	runOrphanScenarioWithConfig(t, nil, script)
 }
 
 func runOrphanScenarioWithConfig(t *testing.T, editConfig func(*process, *replica.Config), script func(*orphanScenario)) {
@@ -140,7 +140,7 @@ func (s *orphanScenario) checkVoteCounts(nodes []*node, expected uint32) {
 
 // The votes have no rationales, whose dispersal would delay them too.
 func TestOrphanedAttemptsRevealNoVoteAndUseNoAttempt(t *testing.T) {
-	runOrphanScenarioWithConfig(t, func(*process, *replica.Config) {}, func(s *orphanScenario) {
+	runOrphanScenarioWithConfig(t, removeRationales, func(s *orphanScenario) {
 		s.orphanNextAttempt(func() { s.orderCopy(s.leaders[1], 0, time.Minute) })
 		s.orphanNextAttempt(func() { s.orderCopy(s.leaders[0], 1, time.Minute) })
 		s.checkCallsPerJudge(2)

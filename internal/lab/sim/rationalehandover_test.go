@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -9,68 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/server/rationale"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
-	"github.com/pilgrim-cloud/declog/judge"
-	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 	"github.com/pilgrim-cloud/declog/verify"
 )
-
-func formatRationale(validator int, proposalID signing.Digest) string {
-	return fmt.Sprintf("validator %d on %s", validator, proposalID)
-}
-
-func addRationales(p *process, config *replica.Config) {
-	judgeCase := config.Judge
-	config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
-		judgeCase(judged, func(judgment judge.Judgment, err error) {
-			judgment.Rationale = formatRationale(p.validator, judged.ProposalID)
-			done(judgment, err)
-		})
-	}
-}
-
-// findRationale reads the author's text as the API does: from the durable bundles, with the key of the retrieved evidence.
-func (n *node) findRationale(decision *verify.Decision, author int) error {
-	return n.findRationaleText(decision, author, []byte(formatRationale(author, decision.ProposalID)))
-}
-
-func (n *node) findRationaleText(decision *verify.Decision, author int, expected []byte) error {
-	err := n.findRationaleByDigest(decision, author, sha256.Sum256(expected), expected)
-	if !errors.Is(err, rationale.ErrNotDurable) {
-		return err
-	}
-	for _, digest := range n.listSharedRationaleDigests(decision, author) {
-		if errors.Is(err, rationale.ErrNotDurable) {
-			err = n.findRationaleByDigest(decision, author, digest, expected)
-		}
-	}
-	return err
-}
-
-func (n *node) findRationaleByDigest(decision *verify.Decision, author int, digest signing.Digest, expected []byte) error {
-	obstacle, result := fmt.Errorf("a search for a rationale at %v has not ended", n), error(nil)
-	reader := n.process.replica
-	reader.RetrieveBundle(decision.Entry, func(evidence *bundle.Bundle, err error) {
-		if err != nil {
-			obstacle, result = nil, err
-			return
-		}
-		query := rationale.Query{Entry: decision.Entry, Voter: author, Digest: digest, Key: rationale.DeriveKey(&bundle.Bundle{Manifest: evidence.Manifest, Contents: evidence.Contents}), NeedsSalt: bundle.NeedsSalt(evidence.Manifest)}
-		reader.FindRationale(query, func(text rationale.Text, err error) {
-			if obstacle, result = nil, err; err == nil && !bytes.Equal(text.Content, expected) {
-				n.failf("%v returned the rationale %q, expected %q", n, text.Content, expected)
-			}
-		})
-	})
-	n.runUntil(repairTimeout, 2*time.Millisecond, func() error { return obstacle })
-	return result
-}
 
 func (n *node) hasDurableRationale(decision *verify.Decision, author int) bool {
 	return n.findRationale(decision, author) == nil
@@ -97,9 +39,6 @@ func (s *simulation) checkRationales(decisions []*verify.Decision, author *node,
 
 func (s *simulation) startClusterWithRationales(validatorCount, spareCount int) (spares []*node) {
 	spares = s.createGrowingCluster(committee{validatorCount: validatorCount, retention: longRetention}, spareCount)
-	for _, n := range s.nodes {
-		n.editConfig = addRationales
-	}
 	s.startNodes()
 	s.checkCommitResumes()
 	return spares
@@ -198,7 +137,7 @@ func TestObjectStoresWithDistinctShardsRestoreRationalesAfterGrowth(t *testing.T
 func (s *simulation) startClusterWithFastJudge() (spares []*node) {
 	spares = s.createGrowingCluster(committee{validatorCount: 7, retention: longRetention, snapshotInterval: 512}, 1)
 	for index, n := range s.nodes {
-		if n.editConfig = addRationales; index > 0 {
+		if index > 0 {
 			n.judgeLatency += 200 * time.Millisecond
 		}
 	}

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"crypto/sha256"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
-	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 )
 
 // The attestations of the guessed evidence may be those of another, readable entry.
@@ -19,14 +17,9 @@ func TestGuessedEvidenceWithKnownAttestationsDecryptsNoRationale(t *testing.T) {
 		s.runFor(5 * time.Second)
 		decision := s.checker.entries[submitted.receipt.GetEntry().GetIndex()]
 		var violation error
-		s.nodes[1].process.replica.FindRationale(rationale.Query{
-			Entry: decision.Entry, Digest: sha256.Sum256([]byte(formatRationale(0, decision.ProposalID))), Key: rationale.DeriveKey(submitted.source.Bundle),
-		}, func(_ rationale.Text, err error) {
-			if err == nil {
-				violation = errors.New("the submitted evidence alone decrypts the rationale")
-			}
-		})
-		s.runFor(time.Second)
+		if _, err := s.nodes[1].searchRationale(replaceKeys(s.findSignedText(decision, 0).queries, submitted.source.Bundle)...); err == nil {
+			violation = errors.New("the submitted evidence alone decrypts the rationale")
+		}
 		knownbug.ExpectFailure(t, "V4-21", violation, "decrypts")
 	})
 }

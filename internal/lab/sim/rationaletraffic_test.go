@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,26 +12,28 @@ func TestSlowRoundsCauseNoFurtherCopiesOfRationales(t *testing.T) {
 	const byzantineCount = 2
 	runWithoutHeal(t, func(s *simulation) {
 		s.createCluster(committee{validatorCount: 16, byzantineCount: byzantineCount})
-		for _, n := range s.nodes {
-			n.editConfig = addRationales
-		}
 		s.startNodes()
 		s.runFor(time.Second)
 		applyFault(s.nodes, func(n *node) { n.drawSyncTime = func() time.Duration { return 500 * time.Millisecond } }, nil)
-		roots, copyCount, pollCount := map[string]bool{}, 0, 0
+		roots, copyCount, shardCount := map[string]bool{}, 0, 0
 		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
-			if offer := message.GetRationale().GetOffer(); len(offer.GetPacked()) > 0 {
-				roots[string(offer.GetBundle().GetEncoding().GetShardRoot())] = true
+			if push := message.GetRationale().GetPush(); len(push.GetPacked()) > 0 {
+				roots[string(push.GetEncoding().GetShardRoot())] = true
 				copyCount++
-			} else if offer != nil && offer.GetShard() == nil {
-				pollCount++
+			} else if push != nil {
+				shardCount++
 			}
 			return false
 		}
 		s.submitAtRate(4, 12*time.Second, requestOptions{})
 		s.runUntilAnswered()
-		if len(roots) < 2*len(s.nodes) || copyCount != 2*byzantineCount*len(roots) || pollCount > 0 {
-			s.failf("%d bundles took %d copies and %d polls, expected two bundles per validator, %d copies each and no poll", len(roots), copyCount, pollCount, 2*byzantineCount)
+		expectedShardCount := (len(s.nodes) - 1 - 2*byzantineCount) * len(roots)
+		if len(roots) < 2*len(s.nodes) || copyCount != 2*byzantineCount*len(roots) || shardCount != expectedShardCount {
+			s.failf("%d bundles took %d copies and %d shards, expected two bundles per validator, %d copies each and %d shards",
+				len(roots), copyCount, shardCount, 2*byzantineCount, expectedShardCount)
+		}
+		if slices.ContainsFunc(s.listSignedTexts(s.checker.entries...), signedText.isInline) {
+			s.failf("a text is inline, expected all in batches")
 		}
 	})
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"testing"
 	"time"
@@ -17,7 +16,7 @@ import (
 )
 
 func (s *simulation) startClusterWithoutAttestors() {
-	s.startClusterWithConfig(committee{validatorCount: 7, retention: longRetention, acceptsAnyApproval: true}, addRationales)
+	s.startCluster(committee{validatorCount: 7, retention: longRetention, acceptsAnyApproval: true})
 }
 
 // decideUnattested submits a deletion that the judges reject for its note.
@@ -31,12 +30,10 @@ func (s *simulation) decideUnattested(options requestOptions) (*request, *verify
 	return submitted, s.checker.entries[submitted.receipt.GetEntry().GetIndex()]
 }
 
-// listAuthors returns the validators that have stored a rationale on the decision. It requires that another one can read each.
+// listAuthors returns the validators that have a rationale on the decision. It requires that another one can read each.
 func (s *simulation) listAuthors(decision *verify.Decision) (authors []int) {
-	for author, n := range s.nodes {
-		if _, err := n.process.store.GetRationale(sha256.Sum256([]byte(formatRationale(author, decision.ProposalID)))); err != nil {
-			continue
-		}
+	for _, text := range s.listSignedTexts(decision) {
+		author := text.author.validator
 		if err := s.nodes[(author+1)%len(s.nodes)].findRationale(decision, author); err != nil {
 			s.failf("the rationale of validator %d is unreadable: %v", author, err)
 		}
@@ -52,12 +49,8 @@ func TestGuessedEvidenceWithoutAttestationsDecryptsNoRationale(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startClusterWithoutAttestors()
 		submitted, decision := s.decideUnattested(requestOptions{})
-		author, searchErr := s.listAuthors(decision)[0], errors.New("the search has not ended")
-		s.nodes[1].process.replica.FindRationale(rationale.Query{
-			Entry: decision.Entry, Voter: author, Digest: sha256.Sum256([]byte(formatRationale(author, decision.ProposalID))),
-			Key: rationale.DeriveKey(submitted.source.Bundle),
-		}, func(_ rationale.Text, err error) { searchErr = err })
-		if s.runFor(time.Second); !errors.Is(searchErr, rationale.ErrNotDurable) {
+		queries := s.findSignedText(decision, s.listAuthors(decision)[0]).queries
+		if _, searchErr := s.nodes[1].searchRationale(replaceKeys(queries, submitted.source.Bundle)...); !errors.Is(searchErr, rationale.ErrNotDurable) {
 			s.failf("the search with the guessed evidence returned error %v, expected ErrNotDurable", searchErr)
 		}
 	})

@@ -16,9 +16,6 @@ import (
 func TestShrinkWithTwoValidatorsDownSurvivesTwoLostDisks(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.createGrowingCluster(committee{validatorCount: 10, retention: longRetention}, 0)
-		for _, n := range s.nodes {
-			n.editConfig = addRationales
-		}
 		s.startNodes()
 		s.checkCommitResumes()
 		stopped, lost := s.nodes[:2], s.nodes[2:4]

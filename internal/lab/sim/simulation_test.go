@@ -96,6 +96,7 @@ func (s *simulation) run(script func(*simulation)) (err error) {
 	if !s.exceedsByzantineCount {
 		s.checkEvidenceIsRetrievable()
 		s.checker.checkFullCertificates()
+		s.checkRationalesAreReadable(s.checker.listCertifiedEntries()...)
 	}
 	s.checkHistoryIsComplete()
 	s.checkSealedHistory()

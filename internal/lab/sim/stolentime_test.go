@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -105,13 +104,9 @@ func printPhases(results []phaseResult) {
 
 // measureZoneLossWithStolenTime returns the phases before the loss of the leader's zone, of its first zoneSettlingTime, and after that.
 // Five of the 43 survivors lose 60% of their CPU time throughout.
-func (s *simulation) measureZoneLossWithStolenTime(rate int, medianPause, settledTime time.Duration, hasRationales bool) []phaseResult {
+func (s *simulation) measureZoneLossWithStolenTime(rate int, medianPause, settledTime time.Duration) []phaseResult {
 	s.durabilityCheckRate = 0
-	s.startClusterWithConfig(loadShippedCommittee("zone-lost-of-three"), func(p *process, config *replica.Config) {
-		if editParameters(func(parameters *pb.Parameters) { parameters.BlockIntervalMs = 10 })(p, config); hasRationales {
-			addRationales(p, config)
-		}
-	})
+	s.startClusterWithConfig(loadShippedCommittee("zone-lost-of-three"), editParameters(func(parameters *pb.Parameters) { parameters.BlockIntervalMs = 10 }))
 	s.modelSeparateMachines()
 	zone := s.log.Validators[s.getLeader(s.getTerm()).validator].GetZone()
 	survivors := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return s.log.Validators[n.validator].GetZone() == zone })
@@ -127,7 +122,7 @@ func (s *simulation) measureZoneLossWithStolenTime(rate int, medianPause, settle
 
 func TestPausingSurvivorsOfAZoneLossEndNoTerm(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
-		settled := s.measureZoneLossWithStolenTime(20, 100*time.Millisecond, 20*time.Second, false)[2]
+		settled := s.measureZoneLossWithStolenTime(20, 100*time.Millisecond, 20*time.Second)[2]
 		// One of the pausing validators may lead, and is then rightly replaced.
 		if t.Logf("%+v", settled); settled.termCount > 1 || settled.maxCommitGap > 2*time.Second || settled.timelyShare < 0.99 {
 			s.failf("result is %+v, expected at most 1 term, no gap above 2 s and 99%% of the commits within 3 s", settled)
@@ -138,7 +133,7 @@ func TestPausingSurvivorsOfAZoneLossEndNoTerm(t *testing.T) {
 // BenchmarkZoneLossWithStolenTime prints simulated times.
 func BenchmarkZoneLossWithStolenTime(*testing.B) {
 	s := newTracedSimulation(*firstSeed)
-	if printPhases(s.measureZoneLossWithStolenTime(*benchmarkRate, *benchmarkPauseTime, 5*time.Second, false)); testing.Verbose() {
+	if printPhases(s.measureZoneLossWithStolenTime(*benchmarkRate, *benchmarkPauseTime, 5*time.Second)); testing.Verbose() {
 		s.printSteps()
 	}
 }

@@ -26,6 +26,21 @@ func listVotes(signed *pb.SignedBallot) []ballot.Record {
 	return slices.DeleteFunc(records, func(record ballot.Record) bool { return record.Verdict == pb.Verdict_VERDICT_UNSPECIFIED })
 }
 
+// replaceRationales returns an edit that gives each judgment the result of getText.
+func replaceRationales(getText func(proposalID signing.Digest) string) func(*process, *replica.Config) {
+	return func(_ *process, config *replica.Config) {
+		judgeCase := config.Judge
+		config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
+			judgeCase(judged, func(judgment judge.Judgment, err error) {
+				judgment.Rationale = getText(judged.ProposalID)
+				done(judgment, err)
+			})
+		}
+	}
+}
+
+var removeRationales = replaceRationales(func(signing.Digest) string { return "" })
+
 // checkVotesFollowCount applies to every honest ballot of every simulation.
 func (c *checker) checkVotesFollowCount(p *process, signed *pb.SignedBallot) {
 	status := p.replica.GetConsensusStatus()
@@ -88,12 +103,7 @@ func TestRestartRepeatsAWithheldRejectionWithoutAJudgeCall(t *testing.T) {
 // Many calls end during the sync that precedes a ballot.
 func TestEveryDissentIsDurableBeforeItIsSent(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
-		s.startClusterWithConfig(committee{validatorCount: 4}, func(_ *process, config *replica.Config) {
-			judgeCase := config.Judge
-			config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) { // A vote with a rationale waits for a sync anyway.
-				judgeCase(judged, func(judgment judge.Judgment, err error) { done(judge.Judgment{Vote: judgment.Vote}, err) })
-			}
-		})
+		s.startClusterWithConfig(committee{validatorCount: 4}, removeRationales) // A vote with a rationale waits for a sync anyway.
 		applyFault(s.nodes, func(n *node) { n.diskLatency, n.judgeLatency = 30*time.Millisecond, time.Second }, nil)
 		checkedCount := 0
 		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
@@ -127,17 +137,10 @@ func TestDissentBecomesDurableWithoutAQuorum(t *testing.T) {
 	for _, text := range []string{"", "the change is harmful"} {
 		t.Run(fmt.Sprintf("rationale=%q", text), func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
-				s.startClusterWithConfig(committee{validatorCount: 4}, func(_ *process, config *replica.Config) {
-					judgeCase := config.Judge
-					config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
-						judgeCase(judged, func(judgment judge.Judgment, err error) {
-							done(judge.Judgment{Vote: judgment.Vote, Rationale: text}, err)
-						})
-					}
-				})
+				s.startClusterWithConfig(committee{validatorCount: 4}, replaceRationales(func(signing.Digest) string { return text }))
 				s.runFor(5 * time.Second) // Earlier rationales are dispersed.
 				applyFault(s.nodes, func(n *node) { n.judgeLatency = judgeLatency }, nil)
-				s.nodes[1].judgeLatency = time.Hour // It only receives the offers of node 0.
+				s.nodes[1].judgeLatency = time.Hour // It only receives the messages of node 0.
 				harmful := s.submit(requestOptions{Options: workload.Options{Kind: workload.Harmful}})
 				s.runFor(time.Second)
 				applyFault(s.nodes[2:], (*node).kill, nil)
@@ -146,18 +149,14 @@ func TestDissentBecomesDurableWithoutAQuorum(t *testing.T) {
 						s.failf("the rejection is not durable %s", event)
 					}
 				}
-				isOffered := false
 				s.network.dropsMessage = func(message *pb.PeerMessage) bool {
-					if message.GetRationale().GetOffer() != nil {
-						isOffered = true
-						requireDurable("when its rationale is sent")
+					if isRationalePush(message) || len(listVotes(message.GetBallot())) > 0 {
+						requireDurable("when it or its rationale is sent")
 					}
 					return false
 				}
 				s.runFor(judgeLatency)
-				if requireDurable("1 s after the longest judge call"); isOffered != (text != "") {
-					s.failf("isOffered is %v with the rationale %q", isOffered, text)
-				}
+				requireDurable("1 s after the longest judge call")
 			})
 		})
 	}
@@ -181,8 +180,8 @@ func measureDecisionLatency(b *testing.B, regionCount int, judgeLatency time.Dur
 	s := newSimulation(*firstSeed)
 	s.durabilityCheckRate = 0
 	s.startClusterWithConfig(committee{validatorCount: 16, byzantineCount: 1}, func(p *process, config *replica.Config) {
-		if hasRationales {
-			addRationales(p, config)
+		if !hasRationales {
+			removeRationales(p, config)
 		}
 	})
 	for _, sender := range s.nodes {

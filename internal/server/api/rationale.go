@@ -97,7 +97,7 @@ func findStoredRationale(ctx context.Context, backend *Backend, queries []ration
 	for _, query := range queries {
 		query.Queued = backend.Store.FindQueuedCiphertext(query.Digest)
 		// A search cannot be canceled, so it keeps the slot until it ends.
-		text, err := callOnLoop(context.WithoutCancel(ctx), backend, func(done func(rationale.Text, error)) { backend.Replica.FindRationale(query, done) })
+		text, err := callOnLoop(context.WithoutCancel(ctx), backend, func(done func(rationale.Text, error)) { backend.Replica.FindRationale([]rationale.Query{query}, done) })
 		if err == nil {
 			return &pb.GetRationaleResponse{Text: text.Content, Leaves: text.Leaves, AwaitsDispersal: text.IsQueued}, nil
 		}

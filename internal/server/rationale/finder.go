@@ -78,7 +78,10 @@ func ListQueries(certificate *pb.Certificate) (queries []Query, err error) {
 		}
 		query := Query{
 			Entry: certificate.GetEntry(), Key: key, NeedsSalt: needsSalt,
-			VotedAtMs: body.GetTimestampMs(),
+			VotedAtMs: body.GetTimestampMs(), Inline: body.GetRationaleCiphertexts(),
+		}
+		if batch, err := ballot.DecodeRationaleBatch(body.GetRationaleBatch()); err == nil {
+			query.BatchRoot = batch.ShardRoot[:]
 		}
 		for _, reference := range references {
 			query.Voter, query.Digest = reference.Validator, reference.Digest

@@ -78,7 +78,7 @@ func (r *Replica) queueOldRationales(entry *pb.Entry, texts [][]byte, done func(
 
 // hasDurableRationale implements archive.Config.HasDurableRationale.
 func (r *Replica) hasDurableRationale(entry *pb.Entry, voter int, digest signing.Digest, done func(bool, error)) {
-	r.FindRationale(rationale.Query{Entry: entry, Voter: voter, Digest: digest, NeedsSalt: true}, func(_ rationale.Text, err error) {
+	r.FindRationale([]rationale.Query{{Entry: entry, Voter: voter, Digest: digest, NeedsSalt: true}}, func(_ rationale.Text, err error) {
 		if errors.Is(err, rationale.ErrNotDurable) {
 			done(false, nil)
 		} else {
@@ -87,9 +87,9 @@ func (r *Replica) hasDurableRationale(entry *pb.Entry, voter int, digest signing
 	})
 }
 
-// FindRationale reads a text from either tier, and runs done on the loop.
-func (r *Replica) FindRationale(query rationale.Query, done func(rationale.Text, error)) {
-	r.archiver.config.Rationales.finder.FindText(query, done)
+// FindRationale reads from either tier the text of the first of queries that has one, and runs done on the loop.
+func (r *Replica) FindRationale(queries []rationale.Query, done func(rationale.Text, error)) {
+	r.archiver.config.Rationales.finder.FindAnyText(queries, done)
 }
 
 // MayHaveOldRationales reports whether a release before protocol version 4 may have stored rationales of the entry at index.
