@@ -107,9 +107,14 @@ func recordEffects(t *testing.T, fixture *genesistest.Fixture, behaviors ...Beha
 	peer := (self + validatorCount - 1) % validatorCount
 	attempt := &pb.Attempt{Encoding: &pb.Encoding{PackedSize: 100}, PolicyDigest: log.ListDomains()[0].Policy.Digest[:]}
 	signed := ballot.Sign(log.Committee.Scope, fixture.Validators[peer], &pb.Ballot{Validator: uint32(peer), Attempts: []*pb.Attempt{attempt}}, nil)
+	batchEncoding := &pb.Encoding{ShardRoot: make([]byte, 32), PackedSize: 100}
+	announceBatch := func(author int) *pb.SignedBallot {
+		body := &pb.Ballot{Validator: uint32(author), RationaleBatch: ballot.NewRationaleBatch(batchEncoding, nil).Encode()}
+		return ballot.Sign(log.Committee.Scope, fixture.Validators[author], body, nil)
+	}
 	block := &pb.Block{
 		Header: &pb.BlockHeader{Round: 2, Height: 2}, ParentCertificate: fixture.CertifyHeader(&pb.BlockHeader{Round: 1, Height: 1}),
-		Payload: ballot.EncodePayload([]*pb.SignedBallot{signed}),
+		Payload: ballot.EncodePayload([]*pb.SignedBallot{signed, announceBatch(peer)}),
 	}
 	r := &recorder{self: self}
 	a, err := New(Config{Log: log, Self: self, Signer: fixture.Validators[self], Scheduler: r, Network: r, Seed: 1})
@@ -124,6 +129,10 @@ func recordEffects(t *testing.T, fixture *genesistest.Fixture, behaviors ...Beha
 	a.HandleMessage(peer, wrapPushes(&pb.Push{Attempt: signing.Marshal(newAuthenticAttempt(t, fixture)), Packed: []byte{1}}))
 	a.HandleMessage(peer, wrapBallot(signed))
 	a.HandleMessage(peer, wrapEvidence(&pb.EvidenceMessage{Body: &pb.EvidenceMessage_PullRequest{PullRequest: &pb.PullRequest{}}}))
+	a.Send(peer, runloop.LaneOrdering, wrapBallot(announceBatch(self)))
+	a.Broadcast(runloop.LaneOrdering, wrapRationalePush(&pb.RationalePush{Encoding: batchEncoding}))
+	a.HandleMessage(peer, wrapBallot(announceBatch(peer)))
+	a.HandleMessage(peer, wrapRationalePush(&pb.RationalePush{Encoding: batchEncoding}))
 	r.RunAfter(5*floodInterval, func() { a.SetBehaviors(nil) })
 	r.runTimers()
 	return r.events

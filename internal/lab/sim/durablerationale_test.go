@@ -1,51 +1,52 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// Many verdicts and pushes arrive during the sync that precedes a ballot.
+// Many verdicts and pushes arrive during the sync that precedes a ballot. The final checks read all texts.
 func TestEverySignedRationaleIsDurable(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.durabilityCheckRate = 0.5 // That checks each acknowledgement of a batch.
 		s.createCluster(committee{validatorCount: 4})
 		applyFault(s.nodes, func(n *node) { n.diskLatency, n.judgeLatency = 30*time.Millisecond, 100*time.Millisecond }, nil)
 		s.startNodes()
-		checkedCounts := map[bool]int{}
+		rejectionCount := 0
 		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
-			digests := listRationaleDigests(message.GetBallot())
-			if len(digests) == 0 {
+			if message.GetBallot() == nil {
 				return false
 			}
-			author, isShared := s.nodes[ballot.PeekValidator(message.GetBallot())].process, map[signing.Digest]bool{}
-			store, _ := s.checker.recoverDurableState(author)
-			for _, record := range store.ListCastVotes() {
-				if len(record.GetSharedDigest()) > 0 {
-					isShared[signing.Digest(record.GetSharedDigest())] = true
-				} else {
-					isShared[signing.Digest(record.GetVotes()[0].GetVote().GetRationaleDigest())] = false
+			var reader ballot.Reader
+			body := require.Value(ballot.Decode(message.GetBallot()))
+			for _, record := range require.Value(reader.Read(body.GetStatements())) {
+				digest, author := reader.GetRationaleDigest(&record), s.nodes[body.GetValidator()].process
+				if record.Verdict != pb.Verdict_VERDICT_REJECT {
+					continue
 				}
-			}
-			for _, digest := range digests {
-				if _, isStored := isShared[digest]; !isStored {
-					s.failf("%v sent a vote before its rationale was synced", author)
+				store, _ := s.checker.recoverDurableState(author)
+				if _, err := store.GetRationale(signing.Digest(digest)); err != nil {
+					s.failf("%v sent a rejection before its rationale was synced: %v", author, err)
 				}
-				checkedCounts[isShared[digest]]++
+				rejectionCount++
 			}
 			return false
 		}
 		s.checkCommitResumes()
 		stopLoad := s.startSteadyLoad(30 * time.Millisecond)
-		s.runFor(2 * time.Second)
+		s.submitAtRate(10, 2*time.Second, requestOptions{Options: workload.Options{Kind: workload.Harmful}})
 		stopLoad()
-		if s.network.dropsMessage = nil; len(checkedCounts) < 2 {
-			s.failf("the ballots had %d own and %d shared digests, expected both", checkedCounts[false], checkedCounts[true])
+		hasSharedDigest := func(decision *verify.Decision) bool { return len(s.listSharedRationaleDigests(decision, 0)) > 0 }
+		if s.network.dropsMessage = nil; rejectionCount == 0 || !slices.ContainsFunc(s.checker.entries, hasSharedDigest) {
+			s.failf("the ballots had %d rejections, expected some and a shared digest", rejectionCount)
 		}
 	})
 }

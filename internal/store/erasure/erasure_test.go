@@ -121,20 +121,6 @@ func TestVerifyShardRefusesAlterations(t *testing.T) {
 	}
 }
 
-// commitShards builds a valid tree over arbitrary shard data, as a faulty ingress can.
-func commitShards(dataSize uint64, shards []*pb.Shard) *pb.Encoding {
-	var commitment tree
-	for index, shard := range shards {
-		commitment.nodes = append(commitment.nodes, hashLeaf(dataSize, index, shard.GetData()))
-	}
-	commitment.hashLevels()
-	root := commitment.getRoot()
-	for index, shard := range shards {
-		shard.ShardRoot, shard.Proof = root[:], commitment.buildProof(index)
-	}
-	return &pb.Encoding{ShardRoot: root[:], PackedSize: dataSize}
-}
-
 func listSubsets(shards []*pb.Shard, count int) (subsets [][]*pb.Shard) {
 	if len(shards) > 10 {
 		random := rand.New(rand.NewPCG(2, 2))
@@ -158,12 +144,12 @@ func TestEverySubsetRefusesInconsistentShards(t *testing.T) {
 		for name, commit := range map[string]func([]*pb.Shard) *pb.Encoding{
 			"wrong parity": func(shards []*pb.Shard) *pb.Encoding {
 				shards[shardCount-1].Data[0] ^= 1
-				return commitShards(uint64(dataSize), shards)
+				return CommitShards(uint64(dataSize), shards)
 			},
-			"non-zero padding": func(shards []*pb.Shard) *pb.Encoding { return commitShards(uint64(dataSize-1), shards) },
+			"non-zero padding": func(shards []*pb.Shard) *pb.Encoding { return CommitShards(uint64(dataSize-1), shards) },
 			"odd width": func(shards []*pb.Shard) *pb.Encoding {
 				shards[1].Data = shards[1].Data[:49]
-				return commitShards(uint64(dataSize), shards)
+				return CommitShards(uint64(dataSize), shards)
 			},
 		} {
 			_, shards := coder.Encode(append(generateData(dataSize-1), 0xff))
