@@ -66,7 +66,7 @@ func (s *simulation) runUntilStep(author *node, step batchStep, fault func()) {
 	s.network.dropsMessage = nil
 }
 
-// Each commit needs the author's vote, and only the author rejects the harmful change.
+// One liar rejects everything, so the author's vote decides. No other honest judge rejects the harmful change.
 func TestCrashAtEachStepOfABatchLosesNoVoteAndNoText(t *testing.T) {
 	for _, step := range batchSteps {
 		for _, victims := range []string{"author", "all", "author's disk"} {
@@ -76,6 +76,7 @@ func TestCrashAtEachStepOfABatchLosesNoVoteAndNoText(t *testing.T) {
 						s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
 						s.runFor(time.Second)
 						leaders := s.listLeaders(len(s.nodes))
+						leaders[6].setBehaviors(adversary.RejectAll)
 						author, options := leaders[3], requestOptions{ingress: leaders[1], hedgeDelay: time.Second}
 						applyFault(s.listOthers([]*node{author}), func(n *node) { n.judgeLatency = 400 * time.Millisecond }, nil)
 						if kind == workload.Harmful {
@@ -140,6 +141,7 @@ func TestFaultyAuthorsAndHoldersDelayNoDecision(t *testing.T) {
 				leaders := s.listLeaders(len(s.nodes))
 				liars := leaders[len(leaders)-2:]
 				applyFault(liars, func(n *node) { n.setBehaviors(behaviors...) }, nil)
+				s.runFor(3 * time.Second) // The first terms have failed, which puts texts into ballots.
 				firstIndex := len(s.checker.entries)
 				if worst := slices.Max(s.measureLatencies(leaders[:4], 100*time.Millisecond, 3*time.Second)); worst > 500*time.Millisecond {
 					s.failf("the slowest decision took %v, expected at most 500ms", worst)
