@@ -20,6 +20,17 @@ type RationaleReference struct {
 	Digest     signing.Digest
 	IsShared   bool
 	ProposalID signing.Digest
+	// Repetition is nil unless the validator has repeated the vote with another text, as after the loss of its disk.
+	// Only one of those texts need be durable.
+	Repetition *RationaleReference
+}
+
+// ListDigests returns Digest and those of the repetitions.
+func (r RationaleReference) ListDigests() []signing.Digest {
+	if r.Repetition == nil {
+		return []signing.Digest{r.Digest}
+	}
+	return append([]signing.Digest{r.Digest}, r.Repetition.ListDigests()...)
 }
 
 // HashRationaleLeaf binds a text under a shared digest to its proposal.
@@ -34,6 +45,9 @@ func HashRationaleLeaves(leaves []byte) signing.Digest {
 
 // MatchesText reports whether the voter signed text. leaves is that of pb.GetRationaleResponse.
 func (r RationaleReference) MatchesText(text, leaves []byte) bool {
+	if r.Repetition != nil && r.Repetition.MatchesText(text, leaves) {
+		return true
+	}
 	if !r.IsShared {
 		return sha256.Sum256(text) == r.Digest
 	}
@@ -46,7 +60,7 @@ func (r RationaleReference) MatchesText(text, leaves []byte) bool {
 	return false
 }
 
-// ListRationales returns the rationale digests that validators signed with their votes in a verified full certificate.
+// ListRationales returns one reference for each vote with a rationale in a verified full certificate.
 func ListRationales(certificate *pb.Certificate) ([]RationaleReference, error) {
 	proposalIDs := map[signing.Digest]signing.Digest{}
 	for _, attempt := range certificate.GetAttempts() {
@@ -70,10 +84,25 @@ func ListRationales(certificate *pb.Certificate) ([]RationaleReference, error) {
 			if reference.IsShared = statement.SharedRationale != nil; reference.IsShared {
 				reference.Digest, reference.ProposalID = *statement.SharedRationale, proposalID
 			}
-			if (err == nil || reference.IsShared) && !slices.Contains(references, reference) {
-				references = append(references, reference)
+			if err == nil || reference.IsShared {
+				references = addRationaleReference(references, reference)
 			}
 		}
 	}
 	return references, nil
+}
+
+// addRationaleReference makes the latest text of a vote the first of its repetitions.
+func addRationaleReference(references []RationaleReference, added RationaleReference) []RationaleReference {
+	position := slices.IndexFunc(references, func(r RationaleReference) bool {
+		return r.Validator == added.Validator && r.Verdict == added.Verdict
+	})
+	if position < 0 {
+		return append(references, added)
+	}
+	if earlier := references[position]; !slices.Contains(earlier.ListDigests(), added.Digest) {
+		added.Repetition = &earlier
+		references[position] = added
+	}
+	return references
 }

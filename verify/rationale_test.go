@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"crypto/sha256"
 	"slices"
 	"testing"
 
@@ -18,5 +19,13 @@ func TestSharedDigestMatchesOnlyTheTextOnItsProposal(t *testing.T) {
 	}
 	if reference.MatchesText([]byte("other"), leaves) || reference.MatchesText([]byte("forged"), slices.Concat(other[:], forged[:])) || reference.MatchesText([]byte("own"), nil) {
 		t.Error("another proposal's text, a forged text or one without leaves matches")
+	}
+}
+
+func TestRepeatedVoteMatchesEachOfItsTexts(t *testing.T) {
+	first := verify.RationaleReference{Digest: sha256.Sum256([]byte("first"))}
+	latest := verify.RationaleReference{Digest: sha256.Sum256([]byte("latest")), Repetition: &first}
+	if !latest.MatchesText([]byte("first"), nil) || !latest.MatchesText([]byte("latest"), nil) || latest.MatchesText([]byte("other"), nil) {
+		t.Error("a signed text does not match, or another one does")
 	}
 }

@@ -144,6 +144,7 @@ func TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle(t *testi
 					}
 					return isInline && isRationalePush(message)
 				}
+				s.decideOne() // Its lost batches make the later texts inline.
 				sparedRequest := s.submit(requestOptions{ingress: s.nodes[1]}) // One ballot has the votes on both.
 				applyFault(s.nodes[1:], func(n *node) { n.judgeLatency += time.Second }, nil)
 				s.nodes[0].setPaused(true)
@@ -154,7 +155,7 @@ func TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle(t *testi
 				redacted, reader := s.checker.entries[leaked.receipt.GetEntry().GetIndex()], s.nodes[1]
 				secret, neighbor := s.findSignedText(redacted, 0), s.findSignedText(spared, 0)
 				if secret.isInline() != isInline || secret.queries[0].VotedAtMs != neighbor.queries[0].VotedAtMs {
-					s.failf("the votes have the queries %v and %v, expected one ballot with isInline %t", secret.queries, neighbor.queries, isInline)
+					s.failf("the votes are in different ballots, or isInline is not %t", isInline)
 				}
 				requireNoError(reader.findRationale(redacted, 0))
 				s.nodes[0].eraseDisk()

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // GetRationale answers from this validator's own texts if it can, and otherwise from the durable bundles.
@@ -53,7 +55,7 @@ func (s *service) GetRationale(ctx context.Context, request *pb.GetRationaleRequ
 	if ownErr == nil && isVoter {
 		return describeOwnRationale(ctx, backend, ownText, request)
 	}
-	return findStoredRationale(ctx, backend, queries, isCustodian)
+	return findStoredRationale(ctx, backend, queries, digest, isCustodian)
 }
 
 func describeOwnRationale(ctx context.Context, backend *Backend, text []byte, request *pb.GetRationaleRequest) (*pb.GetRationaleResponse, error) {
@@ -67,6 +69,7 @@ func describeOwnRationale(ctx context.Context, backend *Backend, text []byte, re
 }
 
 // buildRationaleQueries fails unless a vote on the entry at index has the digest, and no item of its evidence is redacted.
+// The result also covers the other texts with which the same votes were repeated.
 func (s *service) buildRationaleQueries(ctx context.Context, index uint64, digest signing.Digest) ([]rationale.Query, error) {
 	if _, _, err := s.requireEntry(ctx, index); err != nil {
 		return nil, err
@@ -75,19 +78,25 @@ func (s *service) buildRationaleQueries(ctx context.Context, index uint64, diges
 	if err != nil {
 		return nil, err
 	}
-	queries, err := rationale.ListQueries(response.GetCertificate())
-	if err != nil {
+	references, listErr := verify.ListRationales(response.GetCertificate())
+	all, err := rationale.ListQueries(response.GetCertificate())
+	if err = cmp.Or(listErr, err); err != nil {
 		return nil, err
 	}
-	queries = slices.DeleteFunc(queries, func(query rationale.Query) bool { return query.Digest != digest })
+	var queries []rationale.Query
+	for _, reference := range references {
+		if slices.Contains(reference.ListDigests(), digest) {
+			queries = append(queries, rationale.SelectQueries(all, reference)...)
+		}
+	}
 	if len(queries) == 0 {
 		return nil, newError(connect.CodeNotFound, "no vote on entry %d has the rationale with digest %s", index, digest)
 	}
 	return queries, nil
 }
 
-// findStoredRationale takes one query for each voter that signed the text. If isCustodian, it falls back to what an earlier release archived.
-func findStoredRationale(ctx context.Context, backend *Backend, queries []rationale.Query, isCustodian bool) (*pb.GetRationaleResponse, error) {
+// findStoredRationale takes the result of buildRationaleQueries. If isCustodian, it falls back to what an earlier release archived.
+func findStoredRationale(ctx context.Context, backend *Backend, queries []rationale.Query, digest signing.Digest, isCustodian bool) (*pb.GetRationaleResponse, error) {
 	release, err := getCaller(ctx).lease.acquireScanSlot(ctx, getCaller(ctx).procedure)
 	if err != nil {
 		return nil, err
@@ -108,7 +117,7 @@ func findStoredRationale(ctx context.Context, backend *Backend, queries []ration
 			return nil, ctx.Err()
 		}
 	}
-	entry, digest := queries[0].Entry, queries[0].Digest
+	entry := queries[0].Entry
 	if isCustodian {
 		if text := findOldRationale(ctx, backend, entry.GetIndex(), digest); text != nil {
 			return &pb.GetRationaleResponse{Text: text, AwaitsDispersal: true}, nil

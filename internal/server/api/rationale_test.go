@@ -17,6 +17,7 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
@@ -25,6 +26,7 @@ import (
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -39,33 +41,30 @@ type scriptedRationales struct {
 	hasLiar bool
 }
 
-// networkWithoutRationales answers each offer itself, so that the liar sends its votes.
+// networkWithoutRationales removes the batch from each ballot, so that the liar's votes count without their texts.
 type networkWithoutRationales struct {
 	runloop.Network
-	scheduler runloop.Scheduler
-	handler   transport.Handler
+	config replica.Config
 }
 
-func (n *networkWithoutRationales) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
-	offer := message.GetRationale().GetOffer()
-	if offer == nil {
-		n.Network.Send(peer, lane, message)
-		return
+func (n networkWithoutRationales) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
+	if signed := message.GetBallot(); signed != nil {
+		body := require.Value(ballot.Decode(signed))
+		body.RationaleBatch, body.RationaleCiphertexts = nil, nil
+		signed = &pb.SignedBallot{Body: signing.Marshal(body), VotedBlockId: signed.GetVotedBlockId()}
+		signed.Signature = n.config.Signer.Sign(require.Value(ballot.BuildClaim(n.config.Log.Committee, signed, body)).Message)
+		message = &pb.PeerMessage{Body: &pb.PeerMessage_Ballot{Ballot: signed}}
 	}
-	reply := &pb.RationaleReply{ShardRoot: offer.GetBundle().GetEncoding().GetShardRoot(), Progress: pb.RationaleProgress_RATIONALE_PROGRESS_DURABLE}
-	n.scheduler.RunAfter(0, func() {
-		n.handler.HandleMessage(peer, &pb.PeerMessage{Body: &pb.PeerMessage_Rationale{Rationale: &pb.RationaleMessage{Body: &pb.RationaleMessage_Reply{Reply: reply}}}})
-	})
+	n.Network.Send(peer, lane, message)
 }
 
 func (scriptedRationales) ListInterceptors() []connect.Interceptor { return nil }
 
 func (s scriptedRationales) WrapReplica(config *replica.Config) (func(transport.Handler) transport.Handler, error) {
 	scheduler, self, delay := config.Scheduler, config.Self, time.Second
-	network := &networkWithoutRationales{Network: config.Network, scheduler: scheduler}
 	if self == liarIndex {
 		if delay = 0; s.hasLiar {
-			config.Network = network
+			config.Network = networkWithoutRationales{config.Network, *config}
 		}
 	}
 	config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
@@ -73,10 +72,7 @@ func (s scriptedRationales) WrapReplica(config *replica.Config) (func(transport.
 		judgment.Rationale = s.getText(self)
 		scheduler.RunAfter(delay, func() { done(judgment, err) })
 	}
-	return func(handler transport.Handler) transport.Handler {
-		network.handler = handler
-		return handler
-	}, nil
+	return func(handler transport.Handler) transport.Handler { return handler }, nil
 }
 
 // startClusterWithTexts makes the liar always give sharedText, and the others until isFirstDecided.

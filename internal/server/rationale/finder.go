@@ -71,7 +71,9 @@ func ListQueries(certificate *pb.Certificate) (queries []Query, err error) {
 	evidence := &bundle.Bundle{Manifest: certificate.GetEvidence().GetManifest(), Contents: certificate.GetEvidence().GetContents()}
 	key, needsSalt := DeriveKey(evidence), bundle.NeedsSalt(evidence.Manifest)
 	for _, proof := range certificate.GetBallots() {
-		references, listErr := verify.ListRationales(&pb.Certificate{Attempts: certificate.GetAttempts(), Ballots: []*pb.BallotProof{proof}})
+		references, listErr := verify.ListRationales(&pb.Certificate{
+			Entry: certificate.GetEntry(), Attempts: certificate.GetAttempts(), Ballots: []*pb.BallotProof{proof},
+		})
 		body, err := ballot.Decode(proof.GetBallot())
 		if err = cmp.Or(listErr, err); err != nil {
 			return nil, err
@@ -84,18 +86,25 @@ func ListQueries(certificate *pb.Certificate) (queries []Query, err error) {
 			query.BatchRoot = batch.ShardRoot[:]
 		}
 		for _, reference := range references {
-			query.Voter, query.Digest = reference.Validator, reference.Digest
-			queries = append(queries, query)
+			for _, digest := range reference.ListDigests() {
+				query.Voter, query.Digest = reference.Validator, digest
+				queries = append(queries, query)
+			}
 		}
 	}
 	return queries, nil
 }
 
 // SelectQueries returns the elements of the result of ListQueries that belong to one reference of the certificate.
-func SelectQueries(queries []Query, reference verify.RationaleReference) []Query {
-	return slices.DeleteFunc(slices.Clone(queries), func(q Query) bool {
-		return q.Voter != reference.Validator || q.Digest != reference.Digest
-	})
+// Those of the latest ballots come first.
+func SelectQueries(queries []Query, reference verify.RationaleReference) (selected []Query) {
+	digests := reference.ListDigests()
+	for _, query := range slices.Backward(queries) {
+		if query.Voter == reference.Validator && slices.Contains(digests, query.Digest) {
+			selected = append(selected, query)
+		}
+	}
+	return selected
 }
 
 // Index is a read.RationaleIndex.
