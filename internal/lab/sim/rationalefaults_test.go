@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -66,7 +67,7 @@ func (s *simulation) runUntilStep(author *node, step batchStep, fault func()) {
 	s.network.dropsMessage = nil
 }
 
-// One liar rejects everything, so the author's vote decides. No other honest judge rejects the harmful change.
+// One liar and one honest judge reject either change, so the author's vote decides.
 func TestCrashAtEachStepOfABatchLosesNoVoteAndNoText(t *testing.T) {
 	for _, step := range batchSteps {
 		for _, victims := range []string{"author", "all", "author's disk"} {
@@ -79,8 +80,9 @@ func TestCrashAtEachStepOfABatchLosesNoVoteAndNoText(t *testing.T) {
 						leaders[6].setBehaviors(adversary.RejectAll)
 						author, options := leaders[3], requestOptions{ingress: leaders[1], hedgeDelay: time.Second}
 						applyFault(s.listOthers([]*node{author}), func(n *node) { n.judgeLatency = 400 * time.Millisecond }, nil)
+						options.Injection = &simulated.ErrorInjection{Validators: []string{s.log.Validators[leaders[5].validator].GetName()}}
 						if kind == workload.Harmful {
-							options.Options = s.buildHarmfulOptions([]*node{author})
+							options.Options = s.buildHarmfulOptions([]*node{author, leaders[5]})
 						}
 						submitted := s.submit(options)
 						s.runUntilStep(author, step, func() {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -236,11 +237,13 @@ func TestRationaleOfAVoteThatIsOrderedAfterItsAuthorsCrashIsHandedOver(t *testin
 	runScenario(t, func(s *simulation) {
 		spares := s.startClusterWithFastJudge()
 		author, probe := s.nodes[0], s.submit(requestOptions{ingress: s.nodes[1]})
-		obstacle, digest := errors.New("the author has not sent its vote"), sha256.Sum256([]byte(formatRationale(0, probe.proposalID)))
+		obstacle, digest := errors.New("the author has not sent its vote and its check"), sha256.Sum256([]byte(formatRationale(0, probe.proposalID)))
+		hasVoted := false
 		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
-			if slices.Contains(listRationaleDigests(message.GetBallot()), digest) {
+			if body, _ := ballot.Decode(message.GetBallot()); hasVoted && body.GetValidator() == 0 && len(body.GetRationaleAcknowledgements()) > 0 {
 				obstacle = nil
 			}
+			hasVoted = hasVoted || slices.Contains(listRationaleDigests(message.GetBallot()), digest)
 			return false
 		}
 		s.runUntil(commitDeadline, 100*time.Microsecond, func() error { return obstacle })

@@ -13,6 +13,7 @@ func TestSlowRoundsCauseNoFurtherCopiesOfRationales(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
 		s.createCluster(committee{validatorCount: 16, byzantineCount: byzantineCount})
 		s.startNodes()
+		s.checkCommitResumes()
 		s.runFor(time.Second)
 		applyFault(s.nodes, func(n *node) { n.drawSyncTime = func() time.Duration { return 500 * time.Millisecond } }, nil)
 		roots, copyCount, shardCount := map[string]bool{}, 0, 0
@@ -32,7 +33,7 @@ func TestSlowRoundsCauseNoFurtherCopiesOfRationales(t *testing.T) {
 			s.failf("%d bundles took %d copies and %d shards, expected two bundles per validator, %d copies each and %d shards",
 				len(roots), copyCount, shardCount, 2*byzantineCount, expectedShardCount)
 		}
-		if slices.ContainsFunc(s.listSignedTexts(s.checker.entries...), signedText.isInline) {
+		if slices.ContainsFunc(s.listSignedTexts(s.checker.entries[1:]...), signedText.isInline) {
 			s.failf("a text is inline, expected all in batches")
 		}
 	})
