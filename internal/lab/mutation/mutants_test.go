@@ -214,7 +214,7 @@ var mutants = []mutant{
 	},
 	{
 		"holders limit the rationales of each author",
-		[]patch{{"internal/server/rationale/budget.go", "b.usedBytes <= maxBurstBytes", "true"}},
+		[]patch{{"internal/server/rationale/pushquota.go", "return usedBytes <= maxPushQuotaBytes", "return true"}},
 		simPackage, "TestLiarStoresNoMoreThanItsBudgetOfRationales", "expected about half of the burst",
 	},
 	{
@@ -273,9 +273,9 @@ var mutants = []mutant{
 		"./internal/operator/domains", "TestAttestationWithoutItsDependencySupportsNothing", "owner_approval",
 	},
 	{
-		"a vote awaits the dispersal of its rationale",
-		[]patch{{"internal/server/voting/rationales.go", "t.rationale != nil && !v.rationales.IsDurable(t.rationale)", "false"}},
-		simPackage, "TestVoteWaitsWhileItsRationaleCannotBeDispersed", "before its rationale was durable",
+		"a holder acknowledges a batch only after the sync of its shard",
+		[]patch{{"internal/server/rationale/holder.go", "!h.config.Syncer.IsSynced(shard.syncNumber)", "false"}},
+		simPackage, "TestEverySignedRationaleIsDurable", "before its shard was durable",
 	},
 	{
 		"a verdict awaits the finality of its attempt",
@@ -554,9 +554,9 @@ var mutants = []mutant{
 		"./internal/protocol/ledger", "TestWithheldVotesUseAnAttemptFromVersion4", "NeedsVotes of the second proposal",
 	},
 	{
-		"a dissent is durable before its rationale is dispersed",
-		[]patch{{"internal/server/replica/rationales.go", "r.syncer.RunAfterSync", "func(callback func()) { callback() }"}},
-		simPackage, "TestDissentBecomesDurableWithoutAQuorum", "when its rationale is sent",
+		"a departed validator keeps its texts until more than f members have made them durable",
+		[]patch{{"internal/server/rationale/handover.go", "s.confirmers.Count() > s.config.Log.ByzantineCount", "true"}},
+		simPackage, "TestLyingMembersNeitherLoseNorStallTheHandoverOfRationales", "is unreadable",
 	},
 	{
 		"only operators waive a lineage",

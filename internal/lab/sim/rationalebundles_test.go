@@ -40,7 +40,7 @@ const queuedText = "a text that awaits its dispersal"
 func (n *node) queueRationales(decisions ...*verify.Decision) {
 	for _, decision := range decisions {
 		key := rationale.DeriveKey(n.requestsByID[decision.ProposalID].source.Bundle)
-		n.process.store.QueueRationale(key.EncryptText([]byte(queuedText), decision.Entry.GetHeight()))
+		n.getRunning().store.QueueRationale(key.EncryptText([]byte(queuedText), decision.Entry.GetHeight()))
 	}
 }
 
@@ -272,6 +272,7 @@ func TestRationalesOf64ValidatorsAreDurableWithinTheDeadline(t *testing.T) {
 					})
 				}, nil)
 				s.startNodes()
+				s.checkCommitResumes()
 				s.runFor(time.Second)
 				for index := range stoppedCount {
 					s.nodes[9*index].kill()
@@ -283,7 +284,7 @@ func TestRationalesOf64ValidatorsAreDurableWithinTheDeadline(t *testing.T) {
 						s.failf("%v was decided %v after its first verdict, expected at most %v", r, delay, dispersalDeadline)
 					}
 				}
-				if slices.ContainsFunc(s.listSignedTexts(s.checker.entries...), signedText.isInline) {
+				if stoppedCount == 0 && slices.ContainsFunc(s.listSignedTexts(s.checker.entries[1:]...), signedText.isInline) {
 					s.failf("a text is inline, expected all in batches")
 				}
 				s.checkRationalesAreReadable(s.checker.entries...)

@@ -173,7 +173,7 @@ func TestMiscodedBatchNeverBecomesDurable(t *testing.T) {
 		end()
 		for _, liar := range liars {
 			queries := s.findSignedText(decision, liar.validator).queries
-			position := slices.IndexFunc(queries, func(query rationale.Query) bool { return query.BatchRoot != nil })
+			position := slices.IndexFunc(queries, func(query rationale.Query) bool { return query.Batch != nil })
 			if position < 0 {
 				s.failf("the certificate has no batch of %v", liar)
 			}
@@ -302,4 +302,16 @@ func TestWaitingRejectionsOfAWaivedLineageForbidACommit(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSealedTextsAreReadFromTheHotWindowsWhileAllObjectStoresAreDown(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention})
+		s.runFor(time.Second)
+		decision := s.decideOne()
+		s.sealEntries(len(s.checker.entries))
+		restart := s.stopBuckets(s.nodes)
+		s.checkRationalesAreReadable(decision)
+		restart()
+	})
 }

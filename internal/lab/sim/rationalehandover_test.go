@@ -10,7 +10,9 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -258,5 +260,65 @@ func TestRationaleOfAVoteThatIsOrderedAfterItsAuthorsCrashIsHandedOver(t *testin
 		decisions := s.checker.entries
 		s.restartAcrossRemoval(spares, 0, func() { addInboundBlocks(-1) })
 		s.checkRationales(decisions[len(decisions)-1:], author, spares)
+	})
+}
+
+// Each liar answers at once, and takes no text.
+func TestLyingMembersNeitherLoseNorStallTheHandoverOfRationales(t *testing.T) {
+	for _, isDurable := range []bool{false, true} {
+		t.Run(fmt.Sprint("durable=", isDurable), func(t *testing.T) {
+			runScenario(t, func(s *simulation) {
+				spares := s.startGrowingCluster(committee{validatorCount: 7, byzantineCount: 1, retention: longRetention}, 1)
+				decisions, departed, liar := []*verify.Decision{s.decideOne(), s.decideOne()}, s.nodes[0], s.nodes[1]
+				departed.kill()
+				s.operator.changeMembership(spares, s.nodes[:1])
+				s.runUntilChanged()
+				departed.start()
+				s.runUntilHandedOver()
+				liar.isByzantine = true
+				liar.filterMessages(func(sender int, message *pb.PeerMessage) *pb.PeerMessage {
+					if digest := message.GetRationale().GetHandover().GetPageDigest(); digest != nil {
+						reply := &pb.RationaleMessage_HandoverReply{HandoverReply: &pb.RationaleHandoverReply{PageDigest: digest, IsQueued: true, IsDurable: isDurable}}
+						liar.process.Send(sender, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Rationale{Rationale: &pb.RationaleMessage{Body: reply}}})
+						return nil
+					}
+					return message
+				})
+				end := applyFault(s.listOthers(s.nodes[:2]), func(n *node) { n.inboundDelay = 20 * time.Millisecond }, func(n *node) { n.inboundDelay = 0 })
+				departed.queueRationales(decisions...)
+				s.runFor(2 * dispersalDeadline)
+				if end(); departed.getRunning().store.GetRationaleQueueUsage() > 0 {
+					s.failf("the queue of %v is not empty", departed)
+				}
+				departed.retire()
+				s.checkQueuedRationales(decisions, departed, spares[0])
+			})
+		})
+	}
+}
+
+func TestDepartedLiarFillsNoQueue(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		const burstBytes, textBytes = 4 << 20, 512 << 10
+		spares := s.createGrowingCluster(committee{validatorCount: 4}, 1)
+		applyFault(s.nodes, func(n *node) { n.hotBytes = 1 << 30 }, nil)
+		s.startNodes()
+		s.checkCommitResumes()
+		s.operator.changeMembership(spares, s.nodes[:1])
+		s.runUntilHandedOver()
+		s.nodes[0].retire()
+		member := s.nodes[1].process
+		initialBytes := s.nodes[2].process.store.GetStoredBytes()
+		for number := range 40 {
+			digest := signing.Digest{byte(number)}
+			text := &pb.HandedOverRationale{Ciphertext: append(make([]byte, textBytes), byte(number)), Height: 1 << 60}
+			page := &pb.RationaleMessage_Handover{Handover: &pb.RationaleHandover{PageDigest: digest[:], Rationales: []*pb.HandedOverRationale{text}}}
+			member.handler.HandleMessage(len(member.epoch.Validators), &pb.PeerMessage{Body: &pb.PeerMessage_Rationale{Rationale: &pb.RationaleMessage{Body: page}}})
+			s.runFor(200 * time.Millisecond)
+		}
+		if addedBytes := s.nodes[2].process.store.GetStoredBytes() - initialBytes; addedBytes < burstBytes/2 || addedBytes > (burstBytes+2*textBytes)/2 {
+			s.failf("a holder has stored %d bytes, expected about half of the burst of %d", addedBytes, burstBytes)
+		}
+		s.requireCommitFromBatches(s.nodes[1], time.Second)
 	})
 }

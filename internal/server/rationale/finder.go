@@ -10,6 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/oldrationales"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -37,8 +38,9 @@ type Query struct {
 	NeedsSalt bool
 	// VotedAtMs is the timestamp of the voter's ballot. It only shortens the search.
 	VotedAtMs int64
-	// BatchRoot and Inline are the shard root that the ballot announces and the ciphertexts that it carries, or nil.
-	BatchRoot, Inline []byte
+	// Batch and Inline are the bundle that the ballot announces and the ciphertexts that it carries, or nil.
+	Batch  *pb.Encoding
+	Inline []byte
 	// Queued is this validator's undispersed record with Digest, or nil. It is searched first.
 	Queued []byte
 }
@@ -83,7 +85,7 @@ func ListQueries(certificate *pb.Certificate) (queries []Query, err error) {
 			VotedAtMs: body.GetTimestampMs(), Inline: body.GetRationaleCiphertexts(),
 		}
 		if batch, err := ballot.DecodeRationaleBatch(body.GetRationaleBatch()); err == nil {
-			query.BatchRoot = batch.ShardRoot[:]
+			query.Batch = batch.BuildEncoding()
 		}
 		for _, reference := range references {
 			for _, digest := range reference.ListDigests() {
@@ -200,12 +202,15 @@ func (s *search) finishWithText(sections []byte) (isFound bool) {
 }
 
 func (s *search) searchNamedBundle(next func()) {
-	if s.BatchRoot == nil {
+	if !ledger.IsValidRationaleEncoding(s.Batch) {
 		next()
 		return
 	}
-	s.index.FindBundle(s.Entry, s.BatchRoot, func(durable *pb.RationaleBundle, err error) {
-		if s.firstErr = cmp.Or(s.firstErr, err); durable == nil {
+	s.index.FindBundle(s.Entry, s.Batch.GetShardRoot(), func(durable *pb.RationaleBundle, err error) {
+		if s.firstErr = cmp.Or(s.firstErr, err); err != nil { // The hot windows serve a shard without the archive's index.
+			durable = &pb.RationaleBundle{Encoding: s.Batch, Epoch: s.Entry.GetEpoch(), Height: s.Entry.GetHeight()}
+		}
+		if durable == nil {
 			next()
 		} else {
 			s.searchBundles([]*pb.RationaleBundle{durable}, next)

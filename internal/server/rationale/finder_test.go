@@ -22,7 +22,7 @@ const (
 
 var errRead = errors.New("a read failed")
 
-// stubIndex has one bundle per second, whose root is its number.
+// stubIndex has one bundle per second, whose root begins with its number.
 type stubIndex struct {
 	author string
 	// textBundle has the text. The bundle with expiredRoot never became durable, and that with failingRoot is unreadable.
@@ -34,9 +34,14 @@ type stubIndex struct {
 
 func encryptSections(text string) []byte { return Key{}.EncryptText([]byte(text), 1).Ciphertext }
 
+func makeEncoding(number uint64) *pb.Encoding {
+	root := signing.Digest{byte(number)}
+	return &pb.Encoding{ShardRoot: root[:], PackedSize: 1}
+}
+
 func (i *stubIndex) describeBundle(number uint64) *pb.RationaleBundle {
 	return &pb.RationaleBundle{
-		Author: i.author, Epoch: 1, Number: number, CreatedAtMs: int64(number) * 1000, Encoding: &pb.Encoding{ShardRoot: []byte{byte(number)}},
+		Author: i.author, Epoch: 1, Number: number, CreatedAtMs: int64(number) * 1000, Encoding: makeEncoding(number),
 	}
 }
 
@@ -71,7 +76,7 @@ func (i *stubIndex) retrieveBundle(durable *pb.RationaleBundle, done func([]byte
 
 func TestSearchReadsFewBundles(t *testing.T) {
 	log, inline := genesistest.New(4, signing.Ed25519Verifier{}).Log, Query{Inline: encryptSections(searchedText)}
-	first, second := Query{BatchRoot: []byte{7}}, Query{BatchRoot: []byte{9}}
+	first, second := Query{Batch: makeEncoding(7)}, Query{Batch: makeEncoding(9)}
 	for name, test := range map[string]struct {
 		textBundle, expiredRoot, failingRoot uint64
 		queries                              []Query
@@ -93,7 +98,7 @@ func TestSearchReadsFewBundles(t *testing.T) {
 			query := &test.queries[position]
 			query.Entry, query.Digest, query.VotedAtMs = &pb.Entry{Epoch: log.GetEpoch()}, sha256.Sum256([]byte(searchedText)), 50_000
 		}
-		index.hasHeights = test.queries[0].BatchRoot == nil
+		index.hasHeights = test.queries[0].Batch == nil
 		NewFinder(log, index, index.retrieveBundle, nil).FindAnyText(test.queries, func(text Text, err error) {
 			if doneCount++; !errors.Is(err, test.expectedErr) || (string(text.Content) == searchedText) != (err == nil) {
 				t.Errorf("%s: the search returned %q and error %v, expected error %v", name, text.Content, err, test.expectedErr)
