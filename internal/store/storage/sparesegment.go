@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"errors"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 
@@ -70,16 +72,17 @@ func (w *writeAheadLog) hasSpare() bool {
 // createFile returns the named file, which has only zeros, and its size.
 func (w *writeAheadLog) createFile(name string) (file vfs.File, filledBytes int64, err error) {
 	path := w.directory.getPath(name)
-	if !w.hasSpare() {
-		file, err = w.directory.fs.Create(path, vfs.WriteCategoryUnspecified)
-		return file, 0, err
+	if w.hasSpare() {
+		w.spare.mutex.Lock()
+		defer w.spare.mutex.Unlock()
+		filledBytes = w.spare.filledBytes.Swap(0)
+		if err := w.directory.fs.Rename(w.directory.getPath(spareFileName), path); err == nil {
+			file, err = w.directory.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			return file, filledBytes, err
+		} else if !errors.Is(err, fs.ErrNotExist) { // A deleted spare held no data.
+			return nil, 0, err
+		}
 	}
-	w.spare.mutex.Lock()
-	defer w.spare.mutex.Unlock()
-	filledBytes = w.spare.filledBytes.Swap(0)
-	if err := w.directory.fs.Rename(w.directory.getPath(spareFileName), path); err != nil {
-		return nil, 0, err
-	}
-	file, err = w.directory.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	return file, filledBytes, err
+	file, err = w.directory.fs.Create(path, vfs.WriteCategoryUnspecified)
+	return file, 0, err
 }

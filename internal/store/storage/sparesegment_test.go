@@ -47,6 +47,24 @@ func TestConcurrentFillOverwritesNoRecord(t *testing.T) {
 	}
 }
 
+func TestDeletedSpareFailsNoSync(t *testing.T) {
+	options := makeOptions(vfs.NewMem(), OpenMemoryIndex)
+	options.SegmentBytes = 16 << 10
+	store, _ := openStore(t, options)
+	deletedCount := 0
+	for height := range uint64(200) {
+		require.NoError(t, store.Flush())
+		if store.log.hasSpare() && options.FS.Remove(store.log.directory.getPath(spareFileName)) == nil {
+			deletedCount++
+		}
+		store.AppendShard(makeShard(height))
+		require.NoError(t, store.Sync())
+	}
+	if deletedCount == 0 {
+		t.Error("the log never had a spare")
+	}
+}
+
 // BenchmarkSyncLatency writes what a validator does at 2,000 decisions/s, with an archive object every 200 rounds. Use -benchtime 600x.
 func BenchmarkSyncLatency(b *testing.B) {
 	for _, usesSpare := range []bool{false, true} {
