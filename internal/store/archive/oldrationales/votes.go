@@ -8,6 +8,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/protocol/rules"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -76,14 +77,15 @@ func (f *oldVoteFinder) loadBlock(r *read.Reader, height uint64) (*voteBlock, er
 	if err != nil && !errors.Is(err, format.ErrPruned) {
 		return nil, err
 	}
-	block := &voteBlock{}
+	// A vote from version 6 on counts only with a durable text.
+	block, isOld := &voteBlock{}, !rules.GetRules(stored.GetHeader().GetVersion()).IsVersion6
 	signedBallots, _ := ballot.DecodePayload(stored.GetPayload())
 	for _, signed := range signedBallots {
 		body, attempts, err := ballot.DecodeWithBytes(signed, nil)
 		for _, encoded := range attempts {
 			block.attempts = append(block.attempts, orderedAttempt{signing.HashEncodedAttempt(encoded.Attempt), signing.HashEncodedProposal(encoded.Proposal)})
 		}
-		if err == nil && f.hasRationaleInCustody(r.Env.Log.FindEpoch(stored.GetHeader().GetEpoch()), signed, body) {
+		if err == nil && isOld && f.hasRationaleInCustody(r.Env.Log.FindEpoch(stored.GetHeader().GetEpoch()), signed, body) {
 			block.ballots = append(block.ballots, body)
 		}
 	}
