@@ -55,7 +55,7 @@ type signedText struct {
 }
 
 func (t signedText) isInline() bool {
-	return slices.ContainsFunc(t.queries, func(query rationale.Query) bool { return len(query.Inline) > 0 })
+	return slices.ContainsFunc(t.queries, func(query rationale.Query) bool { return query.InlineBallot != nil })
 }
 
 // listSignedTexts reads the full certificates, as a client does. It fails if an honest verdict lacks the text that its judge gave.

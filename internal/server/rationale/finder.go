@@ -3,6 +3,7 @@ package rationale
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -38,9 +39,10 @@ type Query struct {
 	NeedsSalt bool
 	// VotedAtMs is the timestamp of the voter's ballot. It only shortens the search.
 	VotedAtMs int64
-	// Batch and Inline are the bundle that the ballot announces and the ciphertexts that it carries, or nil.
-	Batch  *pb.Encoding
-	Inline []byte
+	// Batch is the bundle that the ballot announces, or nil.
+	Batch *pb.Encoding
+	// InlineBallot is the ballot's body as the certificate has it, if its block also has ciphertexts, and otherwise nil.
+	InlineBallot []byte
 	// Queued is this validator's undispersed record with Digest, or nil. It is searched first.
 	Queued []byte
 }
@@ -76,13 +78,13 @@ func ListQueries(certificate *pb.Certificate) (queries []Query, err error) {
 		references, listErr := verify.ListRationales(&pb.Certificate{
 			Entry: certificate.GetEntry(), Attempts: certificate.GetAttempts(), Ballots: []*pb.BallotProof{proof},
 		})
-		body, err := ballot.Decode(proof.GetBallot())
+		body, _, err := ballot.DecodeServed(proof.GetBallot(), nil)
 		if err = cmp.Or(listErr, err); err != nil {
 			return nil, err
 		}
-		query := Query{
-			Entry: certificate.GetEntry(), Key: key, NeedsSalt: needsSalt,
-			VotedAtMs: body.GetTimestampMs(), Inline: body.GetRationaleCiphertexts(),
+		query := Query{Entry: certificate.GetEntry(), Key: key, NeedsSalt: needsSalt, VotedAtMs: body.GetTimestampMs()}
+		if len(body.GetRationaleCiphertextsDigest()) > 0 {
+			query.InlineBallot = proof.GetBallot().GetBody()
 		}
 		if batch, err := ballot.DecodeRationaleBatch(body.GetRationaleBatch()); err == nil {
 			query.Batch = batch.BuildEncoding()
@@ -112,6 +114,7 @@ func SelectQueries(queries []Query, reference verify.RationaleReference) (select
 // Index is a read.RationaleIndex.
 type Index interface {
 	FindBundle(entry *pb.Entry, root []byte, done func(*pb.RationaleBundle, error))
+	FindInline(entry *pb.Entry, stripped []byte, endHeight uint64, done func(archive.InlineRationales, error))
 	ListCandidates(entry *pb.Entry, firstHeight uint64, done func(archive.RationaleCandidates, error))
 }
 
@@ -150,17 +153,16 @@ func (f *Finder) FindText(query Query, done func(Text, error)) {
 		return
 	}
 	s := &search{Finder: f, Query: query, done: done}
-	if s.finishWithText(query.Inline) {
-		return
-	}
 	if text := query.searchSections(query.Queued); text.Content != nil {
 		text.IsQueued = true
 		done(text, nil)
 		return
 	}
-	s.searchNamedBundle(func() {
-		s.searchCandidates(query.Entry.GetDecision().GetFirstHeight(), func() {
-			done(Text{}, cmp.Or(s.firstErr, ErrNotDurable))
+	s.searchBlocks(math.MaxUint64, func() {
+		s.searchNamedBundle(func() {
+			s.searchCandidates(query.Entry.GetDecision().GetFirstHeight(), func() {
+				done(Text{}, cmp.Or(s.firstErr, ErrNotDurable))
+			})
 		})
 	})
 }
@@ -199,6 +201,19 @@ func (s *search) finishWithText(sections []byte) (isFound bool) {
 		s.done(text, nil)
 	}
 	return text.Content != nil
+}
+
+// searchBlocks goes backward, because a vote is inline when it is late.
+func (s *search) searchBlocks(endHeight uint64, next func()) {
+	if s.InlineBallot == nil || endHeight == 0 {
+		next()
+		return
+	}
+	s.index.FindInline(s.Entry, s.InlineBallot, endHeight, func(found archive.InlineRationales, err error) {
+		if s.firstErr = cmp.Or(s.firstErr, err); !s.finishWithText(found.Sections) {
+			s.searchBlocks(found.NextEndHeight, next)
+		}
+	})
 }
 
 func (s *search) searchNamedBundle(next func()) {

@@ -53,6 +53,15 @@ func (i *stubIndex) FindBundle(_ *pb.Entry, root []byte, done func(*pb.Rationale
 	}
 }
 
+// FindInline finds the ballot in the third page.
+func (*stubIndex) FindInline(_ *pb.Entry, _ []byte, endHeight uint64, done func(archive.InlineRationales, error)) {
+	if endHeight > 1 {
+		done(archive.InlineRationales{NextEndHeight: min(endHeight, 3) - 1}, nil)
+	} else {
+		done(archive.InlineRationales{Sections: encryptSections(searchedText)}, nil)
+	}
+}
+
 func (i *stubIndex) ListCandidates(_ *pb.Entry, firstHeight uint64, done func(archive.RationaleCandidates, error)) {
 	if !i.hasHeights {
 		done(archive.RationaleCandidates{}, nil)
@@ -75,7 +84,7 @@ func (i *stubIndex) retrieveBundle(durable *pb.RationaleBundle, done func([]byte
 }
 
 func TestSearchReadsFewBundles(t *testing.T) {
-	log, inline := genesistest.New(4, signing.Ed25519Verifier{}).Log, Query{Inline: encryptSections(searchedText)}
+	log, inline := genesistest.New(4, signing.Ed25519Verifier{}).Log, Query{InlineBallot: []byte{1}}
 	first, second := Query{Batch: makeEncoding(7)}, Query{Batch: makeEncoding(9)}
 	for name, test := range map[string]struct {
 		textBundle, expiredRoot, failingRoot uint64

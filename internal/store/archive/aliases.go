@@ -14,6 +14,7 @@ type (
 	Config              = environment.Config
 	Options             = environment.Options
 	RationaleCandidates = read.RationaleCandidates
+	InlineRationales    = read.InlineRationales
 	Reader              = read.Reader
 	SearchResult        = read.SearchResult
 )

@@ -5,7 +5,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// RationaleIndex locates the bundles that may have the texts of the votes on a decision.
+// RationaleIndex locates the bundles and ballots that may have the texts of the votes on a decision.
 type RationaleIndex struct {
 	// GetUnsealed returns the list that belongs to the catalog of a read that starts at the same time.
 	GetUnsealed func() format.RationaleList
@@ -26,6 +26,13 @@ func runIndexRead[T any](i RationaleIndex, operation func(*Reader, format.Ration
 func (i RationaleIndex) FindBundle(entry *pb.Entry, root []byte, done func(*pb.RationaleBundle, error)) {
 	runIndexRead(i, func(r *Reader, unsealed format.RationaleList) (*pb.RationaleBundle, error) {
 		return r.FindRationaleBundle(unsealed, entry, root)
+	}, done)
+}
+
+// FindInline passes done the result of Reader.FindInlineRationales.
+func (i RationaleIndex) FindInline(entry *pb.Entry, stripped []byte, endHeight uint64, done func(InlineRationales, error)) {
+	runIndexRead(i, func(r *Reader, _ format.RationaleList) (InlineRationales, error) {
+		return r.FindInlineRationales(entry, stripped, endHeight)
 	}, done)
 }
 
