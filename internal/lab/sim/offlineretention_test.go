@@ -9,6 +9,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -28,11 +29,12 @@ func (s *simulation) copyVersion2Stores(lostNames map[string]bool) (buckets []ar
 	return buckets
 }
 
-// runUntilPruned returns as soon as no object store has any of names.
+// runUntilPruned returns as soon as no object store has any of names, or another segment that the same seal has deleted.
 func (s *simulation) runUntilPruned(names map[string]bool) {
 	s.runUntil(5*time.Minute, time.Millisecond, func() error {
+		firstNumber, _ := s.nodes[0].process.replica.GetArchive().NewReader().Catalog.GetFirstRetained()
 		for name := range s.collectShardNames() {
-			if names[name] {
+			if number, _, _ := format.ParseObjectKey(name); names[name] || number < firstNumber {
 				return fmt.Errorf("object %s is not deleted", name)
 			}
 		}

@@ -5,15 +5,24 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // TestDecisionsInThreeRegionsTakeFewRoundTrips expects four rounds and the wait for the first, and from another region
-// than the leader's one more round trip.
+// than the leader's one more round trip. A batch of rationales adds one round.
 func TestDecisionsInThreeRegionsTakeFewRoundTrips(t *testing.T) {
+	t.Run("without texts", func(t *testing.T) { checkRoundTripsInThreeRegions(t, removeRationales, 7) })
+	t.Run("with texts", func(t *testing.T) { checkRoundTripsInThreeRegions(t, nil, 8) })
+}
+
+func checkRoundTripsInThreeRegions(t *testing.T, editConfig func(*process, *replica.Config), roundTripCount time.Duration) {
 	const regionCount, roundTrip = 3, 80 * time.Millisecond
 	runScenario(t, func(s *simulation) {
-		s.startCluster(committee{validatorCount: 10, byzantineCount: 1})
+		s.createCluster(committee{validatorCount: 10, byzantineCount: 1})
+		applyFault(s.nodes, func(n *node) { n.editConfig = editConfig }, nil)
+		s.startNodes()
+		s.checkCommitResumes()
 		term, leader := s.getTerm(), s.getLeader(s.getTerm())
 		var regions [regionCount][]*node
 		for _, sender := range s.nodes {
@@ -26,7 +35,7 @@ func TestDecisionsInThreeRegionsTakeFewRoundTrips(t *testing.T) {
 		}
 		s.measureLatencies(s.nodes, 100*time.Millisecond, time.Second)
 		for _, ingresses := range regions {
-			maxMedian := roundTrip * 7
+			maxMedian := roundTrip * roundTripCount
 			if slices.Contains(ingresses, leader) {
 				maxMedian -= roundTrip * 3 / 4
 			}

@@ -91,6 +91,9 @@ func TestSlowEvidenceDoesNotChangeTheLeader(t *testing.T) {
 		term := s.getTerm()
 		end := applyFault(s.nodes[:4], func(n *node) { n.evidenceDelay = 6 * time.Second }, func(n *node) { n.evidenceDelay = 0 })
 		s.startLoad(60, 4*time.Second)
+		for range 32 { // The random load alone need not fill any ingress.
+			s.submit(requestOptions{ingress: s.nodes[len(s.nodes)-1]})
+		}
 		var refused *request
 		s.runUntil(4*time.Second, retryDelay, func() error {
 			for _, n := range s.nodes { // The random load need not have a request for an ingress while that is full.
