@@ -84,8 +84,11 @@ func (s *Service) getRationaleEncoding(durable *pb.RationaleBundle) codedBundle 
 }
 
 func (s *Service) repairShard(encoding codedBundle, done func(error)) {
-	encoding.isRepair = true
-	s.startRetrieval(&s.repairs, encoding, done, func(ownShard *pb.Shard, finish func()) {
+	slots := &s.repairs
+	if encoding.isRepair = true; encoding.hasRationales {
+		slots = &s.rationaleRepairs
+	}
+	s.startRetrieval(slots, encoding, done, func(ownShard *pb.Shard, finish func()) {
 		if ownShard != nil {
 			finish()
 			done(nil)

@@ -110,7 +110,7 @@ type Service struct {
 	computeJobs, diskJobs *jobQueue
 	// A fetch is speculative if too few validators hold a shard to guarantee its success. It has its own limiter,
 	// so that attempts whose evidence does not exist cannot delay the others.
-	fetches, speculativeFetches, retrievals, repairs limiter
+	fetches, speculativeFetches, retrievals, repairs, rationaleRepairs limiter
 
 	pulls *hedge.Table[*pb.PullResponse]
 	// hasSlowRepairs is set from the timeout of a large repair until a quick one.
@@ -163,6 +163,7 @@ func NewService(config Config) *Service {
 		speculativeFetches:       limiter{maxActiveCount: maxActiveFetches},
 		retrievals:               limiter{maxActiveCount: maxActiveRetrievals},
 		repairs:                  limiter{maxActiveCount: maxActiveRepairs},
+		rationaleRepairs:         limiter{maxActiveCount: 2 * maxActiveRepairs}, // A decision has up to two bundles of them.
 		pulls:                    hedge.NewTable[*pb.PullResponse](config.Scheduler),
 	}
 	for peer := peerCount; peer < accountCount-1; peer++ {

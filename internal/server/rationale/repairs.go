@@ -11,7 +11,7 @@ import (
 const (
 	// repairDelay lets a late push arrive before a repair, which fetches t+1 times as much. It also follows a failure.
 	repairDelay      = time.Second
-	maxActiveRepairs = 16
+	maxActiveRepairs = 256
 	// repairTimeout is the time for which the shard of a new bundle may be missing from a complete history.
 	repairTimeout = 5 * time.Second
 )

@@ -34,7 +34,7 @@ func newRepairFixture(t *testing.T) *repairFixture {
 
 func (f *repairFixture) finalizeBundle(isStored, isParticipating bool) signing.Digest {
 	f.height++
-	root := signing.Digest{byte(f.height)}
+	root := signing.Digest{byte(f.height), byte(f.height >> 8)}
 	f.unsealed = append(f.unsealed, &pb.RationaleBundle{Height: f.height, Encoding: &pb.Encoding{ShardRoot: root[:]}})
 	f.isStored[root] = isStored
 	f.HandleFinalized(f.unsealed, f.height, isParticipating)
