@@ -39,6 +39,8 @@ type scriptedRationales struct {
 	getText func(validator int) string
 	// hasLiar is false if that validator only votes first.
 	hasLiar bool
+	// losesPushes makes all texts inline.
+	losesPushes bool
 }
 
 // networkWithoutRationales removes the batch from each ballot, so that the liar's votes count without their texts.
@@ -58,6 +60,14 @@ func (n networkWithoutRationales) Send(peer int, lane runloop.Lane, message *pb.
 	n.Network.Send(peer, lane, message)
 }
 
+type networkWithoutPushes struct{ runloop.Network }
+
+func (n networkWithoutPushes) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
+	if message.GetRationale().GetPush() == nil {
+		n.Network.Send(peer, lane, message)
+	}
+}
+
 func (scriptedRationales) ListInterceptors() []connect.Interceptor { return nil }
 
 func (s scriptedRationales) WrapReplica(config *replica.Config) (func(transport.Handler) transport.Handler, error) {
@@ -66,6 +76,9 @@ func (s scriptedRationales) WrapReplica(config *replica.Config) (func(transport.
 		if delay = 0; s.hasLiar {
 			config.Network = networkWithoutRationales{config.Network, *config}
 		}
+	}
+	if s.losesPushes {
+		config.Network = networkWithoutPushes{config.Network}
 	}
 	config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
 		judgment, err := s.judge.Judge(context.Background(), judged)
@@ -163,5 +176,44 @@ func TestClientReadsTheRationalesOfABurstUnderTheirSharedDigests(t *testing.T) {
 	}
 	if sharedCount == 0 {
 		t.Error("no rationale has a shared digest")
+	}
+}
+
+// The proposer has the evidence, and so could decrypt a ciphertext without the reader role and after a redaction.
+func TestClientsReadInlineTextsButGetNoCiphertext(t *testing.T) {
+	t.Parallel()
+	const text = "the backup is recent"
+	c := startClusterWith(t, newFixture(true), 4, 0, func(config *node.Config) {
+		config.NewSimulation = func(log *genesis.Log, _ *pb.Validator, _ *slog.Logger) (node.Simulation, error) {
+			getText := func(int) string { return text }
+			return scriptedRationales{judge: simulated.New(config.SimulatedJudge, log.Validators, 0), getText: getText, losesPushes: true}, nil
+		}
+	})
+	decision := require.Value(c.client.GetFullCertificate(c.ctx, require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Valid)))))
+	for _, reference := range require.Value(verify.ListRationales(decision.Certificate)) {
+		service := connectAs(t, "reader", c.endpoints[(reference.Validator+1)%len(c.endpoints)])
+		require.Value(service.GetDecision(c.ctx, &pb.GetDecisionRequest{Selector: selectIndex(decision.Index).GetSelector(), WaitMs: 30_000}))
+		if response, err := service.GetRationale(c.ctx, &pb.GetRationaleRequest{Digest: reference.Digest[:], Index: &reference.Index}); string(response.GetText()) != text {
+			t.Errorf("the text of validator %d is %q with error %v, expected %q", reference.Validator, response.GetText(), err, text)
+		}
+	}
+	served := map[string][]*pb.SignedBallot{}
+	for _, proof := range decision.Certificate.GetBallots() {
+		served["the certificate"] = append(served["the certificate"], proof.GetBallot())
+	}
+	request := &pb.ReadBallotsRequest{FirstHeight: decision.Entry.GetHeight() - 2, MaxCount: 3}
+	for _, block := range require.Value(connectAs(t, "reader", c.endpoints[0]).ReadBallots(c.ctx, request)).GetBlocks() {
+		served["ReadBallots"] = append(served["ReadBallots"], block.GetBallots()...)
+	}
+	for _, source := range []string{"the certificate", "ReadBallots"} {
+		digestCount, ciphertextBytes := 0, 0
+		for _, signed := range served[source] {
+			body := &pb.Ballot{}
+			require.NoError(t, signing.Unmarshal(signed.GetBody(), body))
+			digestCount, ciphertextBytes = digestCount+min(len(body.GetRationaleCiphertextsDigest()), 1), ciphertextBytes+len(body.GetRationaleCiphertexts())
+		}
+		if digestCount == 0 || ciphertextBytes > 0 {
+			t.Errorf("%s has %d digests and %d bytes of ciphertexts, expected only digests", source, digestCount, ciphertextBytes)
+		}
 	}
 }
