@@ -14,8 +14,11 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -144,11 +147,20 @@ func TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle(t *testi
 					}
 					return isInline && isRationalePush(message)
 				}
-				s.decideOne() // Its lost batches make the later texts inline.
-				sparedRequest := s.submit(requestOptions{ingress: s.nodes[1]}) // One ballot has the votes on both.
+				var answerAt time.Duration // Both calls end then, so that one ballot has both votes.
+				s.nodes[0].restartWithConfig(func(p *process, config *replica.Config) {
+					judgeCase := config.Judge
+					config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
+						judgeCase(judged, func(judgment judge.Judgment, err error) {
+							p.RunAfter(max(answerAt-s.now, 0), func() { done(judgment, err) })
+						})
+					}
+				})
+				s.runFor(time.Second)
+				s.decideOne() // Lost batches make the later texts inline.
+				answerAt = s.now + 300*time.Millisecond
 				applyFault(s.nodes[1:], func(n *node) { n.judgeLatency += time.Second }, nil)
-				s.nodes[0].setPaused(true)
-				s.runAfter(100*time.Millisecond, func() { s.nodes[0].setPaused(false) })
+				sparedRequest := s.submit(requestOptions{ingress: s.nodes[1]})
 				leaked := s.decideLeak()
 				s.runFor(5 * time.Second)
 				spared := s.checker.entries[sparedRequest.receipt.GetEntry().GetIndex()]
