@@ -118,6 +118,10 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Steering clients to few ingresses](decisions/steering.md)
 - [Refusals by a validator that is behind](decisions/refusals.md)
 - [Read leases](decisions/read-leases.md)
+- [Reads without polls](decisions/reads-without-polls.md)
+- [A receipt carries its consistency proof](decisions/receipts-with-proofs.md)
+- [A cheap client](decisions/cheap-client.md)
+- [The versions of clients](decisions/client-versions.md)
 
 ### Storage and history
 

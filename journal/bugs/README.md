@@ -9,10 +9,11 @@
 | [V6-3](v6-3-blocked-log-output.md) | Closed | a blocked standard error stopped all commits |
 | [V6-4](v6-4-leaked-connections.md) | Closed | leaked connections used up the validators' descriptors |
 | [V6-5](v6-5-burst-after-retry-after.md) | Closed | each pause of a rate limit ended with a burst |
-| [V6-6](v6-6-mixed-versions.md) | Closed | validators of two releases looked like a network failure |
+| [V6-6](v6-6-mixed-versions.md) | Closed | validators of two releases looked like a network failure, and [an old client](../decisions/client-versions.md) reported a forgery |
 | [V6-7](v6-7-median-hides-slow-judges.md) | Closed | `report` understated a lineage's p99 |
 | [V6-8](v6-8-list-omits-withdrawals.md) | Closed | the page's search showed withdrawn commits as usable |
 | [V6-9](v6-9-search-results-outdated.md) | Closed | open search results missed later events; also U2 and U3 |
+| [V6-18](v6-18-readers-in-every-generator.md) | Closed | `bench` started its readers and followers in every generator |
 | [V6-19](v6-19-follow-omits-escalations.md) | Closed | `escalations list --follow` never printed the escalations that its first list omitted |
 
 ## The bugs of release 0.4, and those found while fixing them

@@ -66,3 +66,5 @@ Without tests and generated code, 539 lines were added and 41 removed.
 ## Later change
 
 Release 0.5 pins in every client and for every submission, and removes `PinSubmissions`. See [L1](../bugs/l1-clients-without-a-pin.md).
+
+Since release 0.6, [a receipt carries its proof](receipts-with-proofs.md), and [one check of the versions](client-versions.md) replaces the rules for old validators.

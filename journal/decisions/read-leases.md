@@ -105,3 +105,7 @@ The search first missed a proposal that was still pending, which with real judge
 
 Each certificate waited for the whole timeout, so the advice to use `--read-only` came after 5 minutes for every eight entries. The audit now asks for the validators' status every 2 s.
 It prints the advice once none is ready or has a lease, and stops after one timeout. Stopping at once would let a short outage end an audit of many hours.
+
+## Later change
+
+Since release 0.6, a busy log [confirms reads by a ballot](reads-without-polls.md), and only an idle or stalled one polls.

@@ -1,0 +1,54 @@
+# A cheap client
+
+## Problem
+
+A generator took about 6 CPU-ms per proposal, and a burst of 300 cannot leave its client faster than the client's CPUs allow. In a profile, the scan for secrets took 56%, or 2.6 ms. The ingress then repeated it, in 60% of the time of its API.
+
+The scan had once taken [0.4 ms](client-bursts.md#changes). Release 0.5 added encodings that are split into groups or columns, with one pass over the bytes for each of eleven alphabets. Those passes were 70% of the scan.
+
+## Changes
+
+All figures are from a shared machine, in three alternating runs.
+
+| Change | Its own gain |
+|---|---|
+| Groups: one pass builds a bitmap for each alphabet, and a filter without unpredictable branches reads the widths. Only a sequence that can reach 32 symbols gets the exact test. Columns: all alphabets share the lines and tokens | `BenchmarkScanProposal/typical`: 2.43, 2.39, 2.57 ms to 1.24, 1.19, 1.22 ms |
+| Decoded data is sampled for text, and seven magic pairs share one branch | To 1.14, 1.17, 1.08 ms. Incompressible evidence stays at 2.1 to 2.4 ms |
+| The first change at the ingress, with 4 validators at 150/s | Validators' CPU-ms per decision: 11.5, 11.0, 9.9 to 10.1, 10.6, 10.2 |
+| The ingress skips a scan that the client reports | To 8.7, 7.7, 8.3 |
+| The first change at the generator, in the same runs | 5.0, 4.8, 4.2 to 3.8, 3.2, 3.5 CPU-ms per proposal |
+| A client with two CPUs scans on both | Upload p99 of a burst of 300, connected: 487, 703, 567 to 546, 321, 373 ms. New: 554, 601, 596 to 526, 411, 337 ms |
+
+The former searches remain in `naive_test.go`, and a test requires the same runs of both on 30,000 generated texts. Only the order of the runs differs, so an item with several secrets can be refused for another one of them.
+
+The report is `secrets.RulesID`, a digest of the package's sources and of the rules of gitleaks, which a test keeps current. A number that people raise would be forgotten, and a digest of the rules alone would miss a new decoder.
+A false report gains nothing: its sender could also encrypt the secret.
+
+## Not built
+
+| Option | Reason |
+|---|---|
+| The ingress keeps the client's compressed bytes | It would save 0.4 CPU-ms at one ingress, and cost the client about 0.1 ms for zstd. But the ingress separates the items that its peers have cached, which are up to 35% of the bytes, and the client cannot know them. About 32 readers would unpack and hash them again: a computed 1.4 CPU-ms, and larger pushes |
+| One cache of checkpoints for all clients of a process | The 43 signatures take 0.74 ms, and a quiet client verifies them for each receipt. Only the generator has many clients in one process, so this would change the benchmark and not the product |
+| Bitmaps that stay in memory for all decoders | They are as large as the text, and the scan of a 16 MiB item may make only one copy |
+
+The remaining scan is flat. A typical bundle has 34 KB of new text, in which about 1,000 digests and their neighbors are decoded in each alignment.
+
+## Bursts on 64 machines
+
+At 2,000/s, with all but the second and the last change, the generators took 4.6 and 4.9 CPU-ms per proposal in two runs, from 2.5 to 6.5 each. That includes making the evidence, the first connections of 1,000 clients, and about 1 ms of system time.
+**The target of 4.5 was missed there.** A large burst was acknowledged at about 2,500 proposals per second.
+
+The better run's samples show what a faster client could still gain. All values are in ms.
+
+| | p50 | p99 |
+|---|---|---|
+| Upload of a single proposal | 6 | 32 |
+| Upload in a burst of 100 or more | 53 | 136 |
+| From the upload to the receipt, single | 147 | 363 |
+| The same in such a burst | 202 | 411 |
+| All proposals | 166 | 409 |
+| All proposals, less half of each upload | 160 | 392 |
+| All proposals, less the whole upload | 153 | 379 |
+
+In the other run, the last three p99 were 601, 553 and 531. I had expected the client to set the tail. But single proposals have nearly the same tail after their upload, and a burst of 300 at 43 CPU-ms is 50 ms of all 256 cores.
