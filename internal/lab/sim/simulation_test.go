@@ -96,9 +96,12 @@ func (s *simulation) run(script func(*simulation)) (err error) {
 	if !s.exceedsByzantineCount {
 		s.checkEvidenceIsRetrievable()
 		s.checker.checkFullCertificates()
-		s.checkRationalesAreReadable(s.checker.listCertifiedEntries()...)
 	}
+	decisions := s.checker.listCertifiedEntries()
 	s.checkHistoryIsComplete()
+	if !s.exceedsByzantineCount { // A reader needs the entry's blocks, as it does for the full certificate.
+		s.checkRationalesAreReadable(decisions...)
+	}
 	s.checkSealedHistory()
 	s.checker.checkSnapshotsRestore()
 	return nil
