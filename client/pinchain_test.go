@@ -42,7 +42,8 @@ func TestChainsLinkConcurrentAnswersOnlyToThePinnedHistory(t *testing.T) {
 	}{
 		"in order": {"a", []answer{{"abc", "", []uint64{1, 3}, true}, {"abcde", "", []uint64{1, 3, 5}, true}}, 5},
 		"overtaken": {"a", []answer{
-			{"abcd", "", []uint64{1, 2, 4}, true}, {"abcde", "", []uint64{1, 4, 5}, true}, {"ab", "", []uint64{1, 2}, true},
+			{"abcd", "", []uint64{1, 2, 4}, true}, {"abcde", "", []uint64{1, 4, 5}, true},
+			{"ab", "", []uint64{1, 2}, true},
 		}, 5},
 		"new client":         {"", []answer{{"abc", "", []uint64{2, 3}, true}, {"ab", "", []uint64{2}, true}}, 3},
 		"no chain":           {"a", []answer{{"ab", "", nil, false}}, 1},
@@ -52,7 +53,8 @@ func TestChainsLinkConcurrentAnswersOnlyToThePinnedHistory(t *testing.T) {
 		"chain ends later":   {"a", []answer{{"ab", "abx", []uint64{1, 2, 3}, false}}, 1},
 		"fork after the request": {"a", []answer{
 			{"abc", "", []uint64{1, 2, 3}, true},
-			{"ax", "", []uint64{1, 2}, false}, {"axy", "", []uint64{1, 3}, false}, {"axyz", "", []uint64{1, 3, 4}, false},
+			{"ax", "", []uint64{1, 2}, false}, {"axy", "", []uint64{1, 3}, false},
+			{"axyz", "", []uint64{1, 3, 4}, false},
 		}, 3},
 		"rolled back": {"ab", []answer{{"abc", "", []uint64{1, 2, 3}, true}, {"a", "", []uint64{1}, false}}, 3},
 	} {
@@ -91,15 +93,21 @@ func TestPendingAnswerNeedsAProofUnlessItsChainStatesThePin(t *testing.T) {
 	t.Parallel()
 	for letters, expectedCount := range map[string]int32{"ab": 0, "ax": 1} {
 		var proofCount atomic.Int32
-		c, _ := startCluster(t, newLetterLog("ab"), func(_ context.Context, request any, honest func() (any, error)) (any, error) {
-			if _, isProof := request.(*pb.ProveConsistencyRequest); isProof {
-				proofCount.Add(1)
-				return honest()
-			}
-			return &pb.GetDecisionResponse{ConsistencyChain: newLetterLog(letters).buildChain(2)}, nil
-		})
+		c, _ := startCluster(
+			t,
+			newLetterLog("ab"),
+			func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+				if _, isProof := request.(*pb.ProveConsistencyRequest); isProof {
+					proofCount.Add(1)
+					return honest()
+				}
+				return &pb.GetDecisionResponse{ConsistencyChain: newLetterLog(letters).buildChain(2)}, nil
+			},
+		)
 		c.pool.pin = pinResources(t, "a", "b").OpenPin()
-		require.Value(c.pool.listEndpoints()[0].getService().GetDecision(newContext(t, testTimeout), &pb.GetDecisionRequest{}))
+		require.Value(
+			c.pool.listEndpoints()[0].getService().GetDecision(newContext(t, testTimeout), &pb.GetDecisionRequest{}),
+		)
 		if proofCount.Load() != expectedCount {
 			t.Errorf("the chain of %q causes %d proofs, expected %d", letters, proofCount.Load(), expectedCount)
 		}

@@ -16,7 +16,8 @@ import (
 // ErrOldValidator means that more validators than may lie run a release before 0.4. They may have acted on the request.
 var ErrOldValidator = errors.New("validator runs an earlier release")
 
-// checkValidatorVersion is the interceptor that states the client's version, and discards the answers of a validator that is too old.
+// checkValidatorVersion is the interceptor that states the client's version, and discards the answers of a validator
+// that is too old.
 func checkValidatorVersion(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		request.Header().Set(rpc.ProtocolVersionHeader, strconv.Itoa(signing.ProtocolVersion))
@@ -31,9 +32,12 @@ func checkValidatorVersion(next connect.UnaryFunc) connect.UnaryFunc {
 		if header == nil || connect.CodeOf(err) == connect.CodeUnavailable {
 			return response, err
 		}
-		version := header.Get(rpc.ProtocolVersionHeader)
-		if err := rpc.CheckVersion(request.Spec().Procedure, "validator", version, rpc.MinValidatorVersion); err != nil {
-			return nil, &unverifiedError{kind: ErrOldValidator, text: fmt.Sprintf("%v, or serve its data with the current release", err)}
+		procedure, version := request.Spec().Procedure, header.Get(rpc.ProtocolVersionHeader)
+		if err := rpc.CheckVersion(procedure, "validator", version, rpc.MinValidatorVersion); err != nil {
+			return nil, &unverifiedError{
+				kind: ErrOldValidator,
+				text: fmt.Sprintf("%v, or serve its data with the current release", err),
+			}
 		}
 		return response, err
 	}

@@ -10,10 +10,18 @@ import (
 
 func TestOnlyValidatorsBeforeVersion4AreRefused(t *testing.T) {
 	t.Parallel()
-	for version, expectedText := range map[string]string{"": "an earlier protocol version", "3": "protocol version 3", "4": "", "100": ""} {
+	expectedTexts := map[string]string{"": "an earlier protocol version", "3": "protocol version 3", "4": "", "100": ""}
+	for version, expectedText := range expectedTexts {
 		ctx, shared := newContext(t, testTimeout), newMockLog("a")
-		c := startValidators(t,
-			&mockValidator{log: shared, version: &version, behavior: answerHonestly}, &mockValidator{log: shared, version: &version, behavior: answerHonestly})
+		c := startValidators(
+			t,
+			&mockValidator{
+				log:      shared,
+				version:  &version,
+				behavior: answerHonestly,
+			},
+			&mockValidator{log: shared, version: &version, behavior: answerHonestly},
+		)
 		for _, err := range []error{
 			getError(c.GetByIndex(ctx, 0)),
 			getError(c.Submit(ctx, newRequest("b"))),
@@ -37,12 +45,19 @@ func TestOnlyValidatorsBeforeVersion4AreRefused(t *testing.T) {
 func TestCurrentValidatorsReplaceAnOldOne(t *testing.T) {
 	t.Parallel()
 	shared := newMockLog("a")
-	stale := &mockValidator{log: newMockLog(), version: new(""), behavior: func(context.Context, any, func() (any, error)) (any, error) {
-		return &pb.SearchResponse{}, nil
-	}}
+	stale := &mockValidator{
+		log:     newMockLog(),
+		version: new(""),
+		behavior: func(context.Context, any, func() (any, error)) (any, error) {
+			return &pb.SearchResponse{}, nil
+		},
+	}
 	c := startValidators(t, stale, &mockValidator{log: shared, behavior: answerHonestly},
 		&mockValidator{log: shared, behavior: answerHonestly}, &mockValidator{log: shared, behavior: answerHonestly})
-	if resources, err := collectResources(c.Search(newContext(t, testTimeout), nil, 0)); resources != "a" || err != nil {
+	if resources, err := collectResources(
+		c.Search(newContext(t, testTimeout), nil, 0),
+	); resources != "a" ||
+		err != nil {
 		t.Errorf("found %q with error %v, expected a", resources, err)
 	}
 }

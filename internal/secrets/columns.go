@@ -17,9 +17,16 @@ const (
 )
 
 // columnEncodings are those of the first runAlphabets.
-var columnEncodings = [...]*runEncoding{&base64Encoding, &base64URLEncoding, &base32Encoding, &lowerCaseBase32Encoding, &hexEncoding}
+var columnEncodings = [...]*runEncoding{
+	&base64Encoding,
+	&base64URLEncoding,
+	&base32Encoding,
+	&lowerCaseBase32Encoding,
+	&hexEncoding,
+}
 
-// token is a maximal sequence of the symbols of both kinds of base64. A part of one is a fragment, whose cut words can look like a password.
+// token is a maximal sequence of the symbols of both kinds of base64. A part of one is a fragment, whose cut words can
+// look like a password.
 type token struct {
 	byteRange
 	// mask has the bits of the columnEncodings that have all of its symbols.
@@ -44,26 +51,33 @@ func readToken(line []byte, offset int) token {
 // column describes the tokens of one encoding that begin at one offset in consecutive lines.
 type column struct {
 	offset, prefixLength, lastWidth, maxWidth, lineCount, symbolCount int
-	// isIrregular is set if a line other than the last is shorter than another. isIndented is set if no line has other text before its symbols.
+	// isIrregular is set if a line other than the last is shorter than another. isIndented is set if no line has other
+	// text before its symbols.
 	isIrregular, isIndented, hasSuffix bool
 }
 
 // isWrappedData excludes the long lines that visitRuns joins, and most lists of independent values.
 func (c *column) isWrappedData() bool {
 	isLong := c.maxWidth >= minRunLength
-	return (c.lineCount > 2 || c.lineCount == 2 && isLong) && c.maxWidth >= minColumnWidth && c.symbolCount >= minRunLength &&
+	return (c.lineCount > 2 || c.lineCount == 2 && isLong) && c.maxWidth >= minColumnWidth &&
+		c.symbolCount >= minRunLength &&
 		(c.isIrregular || c.hasSuffix || !isLong)
 }
 
 // isContinuedBy permits lines of different widths, which wrapping twice gives, only without text before them.
 func (c *column) isContinuedBy(line *columnLine, data byteRange) bool {
-	return c.lineCount > 0 && data.getWidth() > 0 && data.start == c.prefixLength && c.hasSuffix == (data.end < line.endOfData) &&
+	return c.lineCount > 0 && data.getWidth() > 0 && data.start == c.prefixLength &&
+		c.hasSuffix == (data.end < line.endOfData) &&
 		(c.isIndented || c.lastWidth == c.maxWidth && data.getWidth() <= c.maxWidth)
 }
 
 func (c *column) addLine(line *columnLine, data byteRange) {
 	if c.lineCount == 0 {
-		*c = column{offset: line.offset + data.start, prefixLength: data.start, isIndented: data.start <= line.indentation}
+		*c = column{
+			offset:       line.offset + data.start,
+			prefixLength: data.start,
+			isIndented:   data.start <= line.indentation,
+		}
 	} else if c.lastWidth < c.maxWidth || data.getWidth() > c.maxWidth {
 		c.isIrregular = true
 	}
@@ -75,7 +89,8 @@ func (c *column) addLine(line *columnLine, data byteRange) {
 type columnLine struct {
 	bytes                          []byte
 	offset, indentation, endOfData int
-	// candidates has for each of columnEncodings its longest long token, or else the one that ends the data, or else an empty range.
+	// candidates has for each of columnEncodings its longest long token, or else the one that ends the data, or else an
+	// empty range.
 	candidates [len(columnEncodings)]byteRange
 	// probed is the token that the latest column looked up at its offset.
 	probed token
@@ -119,7 +134,8 @@ func (l *columnLine) addCandidate(found token) {
 // findData returns the token that continues c, which is the column of the encoding at index, or else its candidate.
 func (l *columnLine) findData(c *column, index int) byteRange {
 	candidate := l.candidates[index]
-	if c.lineCount == 0 || candidate.getWidth() > c.maxWidth || candidate.getWidth() > 0 && candidate.start == c.prefixLength {
+	if c.lineCount == 0 || candidate.getWidth() > c.maxWidth ||
+		candidate.getWidth() > 0 && candidate.start == c.prefixLength {
 		return candidate
 	}
 	if c.prefixLength < l.probed.start || c.prefixLength >= l.probed.end {
@@ -144,7 +160,8 @@ func (t *indexedText) visitColumns(visit runVisitor) {
 			for index := range columns {
 				current := &columns[index]
 				data := line.findData(current, index)
-				if current.lineCount > 0 && !current.isContinuedBy(&line, data) && !t.flushColumn(current, columnEncodings[index], visit) {
+				if current.lineCount > 0 && !current.isContinuedBy(&line, data) &&
+					!t.flushColumn(current, columnEncodings[index], visit) {
 					return
 				}
 				if data.getWidth() > 0 {
@@ -164,7 +181,8 @@ func (t *indexedText) visitColumns(visit runVisitor) {
 // flushColumn empties c, and returns false if visit does.
 func (t *indexedText) flushColumn(c *column, e *runEncoding, visit runVisitor) bool {
 	lineCount := c.lineCount
-	isSkipped := !c.isWrappedData() || e.alphabet == hexAlphabet && !c.isIrregular && slices.Contains(digestLengths, c.maxWidth/2)
+	isSkipped := !c.isWrappedData() ||
+		e.alphabet == hexAlphabet && !c.isIrregular && slices.Contains(digestLengths, c.maxWidth/2)
 	if c.lineCount = 0; isSkipped {
 		return true
 	}

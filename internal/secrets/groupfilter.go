@@ -10,7 +10,12 @@ const (
 )
 
 var groupEncodings = [...]*runEncoding{
-	&base64Encoding, &base64URLEncoding, &base32Encoding, &lowerCaseBase32Encoding, hexBitmapIndex: &hexEncoding, &ascii85Encoding,
+	&base64Encoding,
+	&base64URLEncoding,
+	&base32Encoding,
+	&lowerCaseBase32Encoding,
+	hexBitmapIndex: &hexEncoding,
+	&ascii85Encoding,
 }
 
 // bitmapBits has, for each symbol, a 1 in the byte at the index of each bitmap that includes it.

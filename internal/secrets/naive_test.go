@@ -45,15 +45,18 @@ func (t *indexedText) visitGroupsNaively(a *alphabet, visit func(offset int, run
 type naiveColumn struct {
 	symbols                                              []byte
 	offset, prefixLength, lastWidth, maxWidth, lineCount int
-	// isIrregular is set if a line other than the last is shorter than another. isIndented is set if no line has other text before its symbols.
+	// isIrregular is set if a line other than the last is shorter than another. isIndented is set if no line has other
+	// text before its symbols.
 	isIrregular, isIndented, hasSuffix bool
 }
 
 // isWrappedData excludes the long lines that visitRuns joins, and most lists of independent values.
 func (c *naiveColumn) isWrappedData() bool {
 	isLong := c.maxWidth >= minRunLength
-	return (c.lineCount > 2 || c.lineCount == 2 && isLong) && c.maxWidth >= minColumnWidth && len(c.symbols) >= minRunLength &&
-		(c.isIrregular || c.hasSuffix || !isLong) && countDistinctBytes(c.symbols) >= minDistinctBytes
+	return (c.lineCount > 2 || c.lineCount == 2 && isLong) && c.maxWidth >= minColumnWidth &&
+		len(c.symbols) >= minRunLength &&
+		(c.isIrregular || c.hasSuffix || !isLong) &&
+		countDistinctBytes(c.symbols) >= minDistinctBytes
 }
 
 // isContinuedBy permits lines of different widths, which wrapping twice gives, only without text before them.
@@ -64,7 +67,12 @@ func (c *naiveColumn) isContinuedBy(line []byte, data byteRange) bool {
 
 func (c *naiveColumn) addLine(line []byte, lineOffset int, data byteRange) {
 	if c.lineCount == 0 {
-		*c = naiveColumn{symbols: c.symbols[:0], offset: lineOffset + data.start, prefixLength: data.start, isIndented: len(bytes.TrimSpace(line[:data.start])) == 0}
+		*c = naiveColumn{
+			symbols:      c.symbols[:0],
+			offset:       lineOffset + data.start,
+			prefixLength: data.start,
+			isIndented:   len(bytes.TrimSpace(line[:data.start])) == 0,
+		}
 	} else if c.lastWidth < c.maxWidth || data.getWidth() > c.maxWidth {
 		c.isIrregular = true
 	}
@@ -76,7 +84,8 @@ func isBase64Symbol(line []byte, offset int) bool {
 	return offset >= 0 && offset < len(line) && (base64Alphabet[line[offset]] || base64URLAlphabet[line[offset]])
 }
 
-// findData returns the symbols that continue the column, or else the longest ones of at least minRunLength/2, or else those that end the line.
+// findData returns the symbols that continue the column, or else the longest ones of at least minRunLength/2, or else
+// those that end the line.
 func (c *naiveColumn) findData(a *alphabet, line []byte) byteRange {
 	var longest, continuation byteRange
 	endOfData := findEndOfData(line)
@@ -89,7 +98,8 @@ func (c *naiveColumn) findData(a *alphabet, line []byte) byteRange {
 		if c.lineCount > 0 && c.isContinuedBy(line, run) {
 			continuation = run
 		}
-		if isLong := run.getWidth() >= minRunLength/2; isLong && run.getWidth() >= longest.getWidth() || longest.getWidth() == 0 && run.end == endOfData {
+		if isLong := run.getWidth() >= minRunLength/2; isLong && run.getWidth() >= longest.getWidth() ||
+			longest.getWidth() == 0 && run.end == endOfData {
 			longest = run
 		}
 	}

@@ -18,7 +18,8 @@ func TestRulesIDCoversTheSources(t *testing.T) {
 	hash := sha256.New()
 	hash.Write([]byte(gitleaks.DefaultConfig))
 	for _, file := range require.Value(os.ReadDir(".")) {
-		if name := file.Name(); name == "rules.toml" || strings.HasSuffix(name, ".go") && !strings.HasSuffix(name, "_test.go") {
+		if name := file.Name(); name == "rules.toml" ||
+			strings.HasSuffix(name, ".go") && !strings.HasSuffix(name, "_test.go") {
 			source := bytes.ReplaceAll(require.Value(os.ReadFile(name)), []byte("\r\n"), []byte("\n"))
 			hash.Write(bytes.Replace(source, []byte(`RulesID = "`+RulesID+`"`), nil, 1))
 		}

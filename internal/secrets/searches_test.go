@@ -8,7 +8,8 @@ import (
 	"testing"
 )
 
-// compareSearches returns the number of runs that the naive searches find in text, after requiring the same of the fast ones.
+// compareSearches returns the number of runs that the naive searches find in text, after requiring the same of the fast
+// ones.
 func compareSearches(t *testing.T, text []byte) (runCount int) {
 	t.Helper()
 	indexed := newIndexedText(text)
@@ -18,7 +19,10 @@ func compareSearches(t *testing.T, text []byte) (runCount int) {
 	var actual, expected []string
 	recordRuns := func(runs *[]string, search string) runVisitor {
 		return func(e *runEncoding, offset int, run []byte) bool {
-			*runs = append(*runs, fmt.Sprintf("%s %d at %d: %s", search, slices.Index(groupEncodings[:], e), offset, run))
+			*runs = append(
+				*runs,
+				fmt.Sprintf("%s %d at %d: %s", search, slices.Index(groupEncodings[:], e), offset, run),
+			)
 			return true
 		}
 	}
@@ -26,11 +30,17 @@ func compareSearches(t *testing.T, text []byte) (runCount int) {
 	indexed.visitColumns(recordRuns(&actual, "column"))
 	for _, e := range groupEncodings {
 		if e.hasRequiredSymbol(text) {
-			indexed.visitGroupsNaively(e.alphabet, func(offset int, run []byte) bool { return recordRuns(&expected, "groups")(e, offset, run) })
+			indexed.visitGroupsNaively(
+				e.alphabet,
+				func(offset int, run []byte) bool { return recordRuns(&expected, "groups")(e, offset, run) },
+			)
 		}
 	}
 	for _, e := range columnEncodings {
-		indexed.visitColumnsNaively(e.alphabet, func(offset int, run []byte) bool { return recordRuns(&expected, "column")(e, offset, run) })
+		indexed.visitColumnsNaively(
+			e.alphabet,
+			func(offset int, run []byte) bool { return recordRuns(&expected, "column")(e, offset, run) },
+		)
 	}
 	slices.Sort(actual)
 	if slices.Sort(expected); !slices.Equal(actual, expected) {
@@ -41,8 +51,36 @@ func compareSearches(t *testing.T, text []byte) (runCount int) {
 
 // generateWrappedText returns several pieces of symbols in groups, which now and then change their width or separator.
 func generateWrappedText(random *rand.Rand) []byte {
-	alphabets := []string{alphanumerics + "+/", alphanumerics + "-_", upperCaseLetters + "234567", lowerCaseBase32, digits + "abcdef", ascii85Symbols + "z", "0x1"}
-	separators := []string{" ", "\n", "\r\n", "\r", ", 0x", "0x", "-", ":", "=", "==\n", "\n  ", "\",\n\t\"", "\n12:00 log ", " | end\n", "\n\n", "\x00", "é", " w ", "\n"}
+	alphabets := []string{
+		alphanumerics + "+/",
+		alphanumerics + "-_",
+		upperCaseLetters + "234567",
+		lowerCaseBase32,
+		digits + "abcdef",
+		ascii85Symbols + "z",
+		"0x1",
+	}
+	separators := []string{
+		" ",
+		"\n",
+		"\r\n",
+		"\r",
+		", 0x",
+		"0x",
+		"-",
+		":",
+		"=",
+		"==\n",
+		"\n  ",
+		"\",\n\t\"",
+		"\n12:00 log ",
+		" | end\n",
+		"\n\n",
+		"\x00",
+		"é",
+		" w ",
+		"\n",
+	}
 	var text strings.Builder
 	for range 1 + random.IntN(5) {
 		symbols, separator := alphabets[random.IntN(len(alphabets))], separators[random.IntN(len(separators))]
@@ -84,9 +122,10 @@ func FuzzSearchesMatchTheNaiveOnes(f *testing.F) {
 }
 
 func TestSamplesMissNoText(t *testing.T) {
+	letters := strings.Repeat("a", minTextLength)
 	for prefixLength := range 3 * minTextLength {
 		for suffixLength := range 4 {
-			for _, text := range []string{strings.Repeat("a", minTextLength), strings.Repeat("a\x00", minTextLength), strings.Repeat("a", minTextLength-1)} {
+			for _, text := range []string{letters, strings.Repeat("a\x00", minTextLength), letters[1:]} {
 				content := []byte(strings.Repeat("\xff", prefixLength) + text + strings.Repeat("\xff", suffixLength))
 				if expected := strings.Count(text, "a") == minTextLength; hasText(content) != expected {
 					t.Errorf("hasText(%q) is %t", content, !expected)
@@ -102,13 +141,25 @@ func TestEachMagicNumberIsFoundAtAnyOffset(t *testing.T) {
 		magics = append(magics, format.magics...)
 	}
 	for _, format := range refusedFormats {
-		if magics = append(magics, format.magic); format.isHeader == nil && !hasArchivePrefix([]byte(format.magic+"a long remainder")) {
+		if magics = append(
+			magics,
+			format.magic,
+		); format.isHeader == nil &&
+			!hasArchivePrefix([]byte(format.magic+"a long remainder")) {
 			t.Errorf("%q is no prefix of an archive", format.magic)
 		}
 	}
 	for _, magic := range magics {
 		for padding := range 20 * 10 {
-			if content := strings.Repeat("a", padding/10) + magic + strings.Repeat("a", padding%10); !mayHaveMagic([]byte(content)) {
+			if content := strings.Repeat(
+				"a",
+				padding/10,
+			) + magic + strings.Repeat(
+				"a",
+				padding%10,
+			); !mayHaveMagic(
+				[]byte(content),
+			) {
 				t.Fatalf("the magic number in %q is not found", content)
 			}
 		}

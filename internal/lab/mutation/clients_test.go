@@ -4,12 +4,18 @@ func init() {
 	const chainTest = "TestChainsLinkConcurrentAnswersOnlyToThePinnedHistory"
 	mutants = append(mutants,
 		mutant{
-			"a consistency chain contains the pin", []patch{{"client/pinchain.go", " || pinned != nil && pinIndex < 0", ""}},
-			"./client", chainTest, "second history",
+			"a consistency chain contains the pin",
+			[]patch{{"client/pinchain.go", " || pinned != nil && pinIndex < 0", ""}},
+			"./client",
+			chainTest,
+			"second history",
 		},
 		mutant{
-			"a consistency chain ends at its checkpoint", []patch{{"client/pinchain.go", " || !endsWith(prefixes, checkpoint)", ""}},
-			"./client", chainTest, "chain of other log",
+			"a consistency chain ends at its checkpoint",
+			[]patch{{"client/pinchain.go", " || !endsWith(prefixes, checkpoint)", ""}},
+			"./client",
+			chainTest,
+			"chain of other log",
 		},
 		mutant{
 			"a checkpoint below the pin of its request needs a proof",
@@ -18,8 +24,16 @@ func init() {
 		},
 		mutant{
 			"a read awaits a ballot that is signed after it arrived",
-			[]patch{{"internal/server/replica/readqueue.go", "signedSequence: r.outbox.GetSequence()", "signedSequence: r.outbox.GetExecutedSequence()"}},
-			simPackage, "TestDelayedBlocksConfirmNoReadUnderAnOutdatedConfiguration", "confirmed under configuration",
+			[]patch{
+				{
+					"internal/server/replica/readqueue.go",
+					"signedSequence: r.outbox.GetSequence()",
+					"signedSequence: r.outbox.GetExecutedSequence()",
+				},
+			},
+			simPackage,
+			"TestDelayedBlocksConfirmNoReadUnderAnOutdatedConfiguration",
+			"confirmed under configuration",
 		},
 		mutant{
 			"a read whose ballot is late needs a poll",
@@ -28,8 +42,16 @@ func init() {
 		},
 		mutant{
 			"a read polls once the log stalls",
-			[]patch{{"internal/server/replica/readqueue.go", " && state.stallDuration < maxReadStall && state.now-read.arrivedAt < maxBallotWait", ""}},
-			simPackage, "TestReadsContinueWhenABusyLogLosesItsQuorum", "has no result",
+			[]patch{
+				{
+					"internal/server/replica/readqueue.go",
+					" && state.stallDuration < maxReadStall && state.now-read.arrivedAt < maxBallotWait",
+					"",
+				},
+			},
+			simPackage,
+			"TestReadsContinueWhenABusyLogLosesItsQuorum",
+			"has no result",
 		},
 		mutant{
 			"only new entries make a log busy for reads",
@@ -39,7 +61,9 @@ func init() {
 		mutant{
 			"a client that is too old submits nothing",
 			[]patch{{"internal/net/rpc/version.go", "MinClientVersion = 5", "MinClientVersion = 4"}},
-			"./internal/server/api", "TestEarlierClientIsRefusedBeforeItsProposalIsAdmitted", "expected code invalid_argument",
+			"./internal/server/api",
+			"TestEarlierClientIsRefusedBeforeItsProposalIsAdmitted",
+			"expected code invalid_argument",
 		},
 	)
 }

@@ -42,7 +42,12 @@ func TestReadsOfABusyLogSendNoPoll(t *testing.T) {
 		for _, n := range s.nodes {
 			for range 3 {
 				if freshness := s.confirmRead(n); freshness != replica.FreshnessBarrier || *pollCount > 0 {
-					s.failf("a read at %v has the freshness %d after %d polls, expected a barrier and none", n, freshness, *pollCount)
+					s.failf(
+						"a read at %v has the freshness %d after %d polls, expected a barrier and none",
+						n,
+						freshness,
+						*pollCount,
+					)
 				}
 			}
 		}
@@ -82,8 +87,8 @@ func TestReadsContinueWhenABusyLogLosesItsQuorum(t *testing.T) {
 	})
 }
 
-// The target receives the blocks before a configuration change only after its receipt, as from its socket after a pause.
-// They have its own ballots, and none of its timeouts has expired.
+// The target receives the blocks before a configuration change only after its receipt, as from its socket after a
+// pause. They have its own ballots, and none of its timeouts has expired.
 func TestDelayedBlocksConfirmNoReadUnderAnOutdatedConfiguration(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})

@@ -52,7 +52,11 @@ func ComputePrefixes(chain *pb.ConsistencyChain) ([]Prefix, error) {
 		if byteCount > len(hashes) {
 			return nil, fmt.Errorf("consistency chain lacks hashes for the log size %d", size)
 		}
-		added, err := rangeFactory.NewRange(tree.End(), size, slices.Collect(slices.Chunk(hashes[:byteCount], sha256.Size)))
+		added, err := rangeFactory.NewRange(
+			tree.End(),
+			size,
+			slices.Collect(slices.Chunk(hashes[:byteCount], sha256.Size)),
+		)
 		if err != nil {
 			return nil, err
 		}

@@ -27,7 +27,12 @@ func FuzzComputePrefixes(f *testing.F) {
 				tree.AppendData([]byte{index, increment})
 				require.NoError(t, added.Append(tree.LeafHash(tree.Size()-1), nil))
 			}
-			chain.LogSizes, chain.Hashes = append(chain.LogSizes, tree.Size()), append(chain.Hashes, slices.Concat(added.Hashes()...)...)
+			chain.LogSizes, chain.Hashes = append(
+				chain.LogSizes,
+				tree.Size(),
+			), append(
+				chain.Hashes,
+				slices.Concat(added.Hashes()...)...)
 		}
 		prefixes, err := ComputePrefixes(chain)
 		if isValid := !slices.Contains(increments, 0) && len(increments) <= MaxChainLength; isValid != (err == nil) {
@@ -43,7 +48,9 @@ func FuzzComputePrefixes(f *testing.F) {
 		}
 		offset := int(corruptedOffset) % len(chain.GetHashes())
 		for _, hashes := range [][]byte{chain.GetHashes()[:offset], append(slices.Clone(chain.GetHashes()), 0)} {
-			if _, err := ComputePrefixes(&pb.ConsistencyChain{LogSizes: chain.GetLogSizes(), Hashes: hashes}); err == nil {
+			if _, err := ComputePrefixes(
+				&pb.ConsistencyChain{LogSizes: chain.GetLogSizes(), Hashes: hashes},
+			); err == nil {
 				t.Errorf("%d bytes of hashes are accepted, expected %d", len(hashes), len(chain.GetHashes()))
 			}
 		}

@@ -32,7 +32,12 @@ func attachChains(config Config) connect.UnaryInterceptorFunc {
 			}
 			pinnedSize, err := strconv.ParseUint(text, 10, 64)
 			if err != nil {
-				return nil, newError(connect.CodeInvalidArgument, "%s is %.32q, expected a log size", rpc.PinnedSizeHeader, text)
+				return nil, newError(
+					connect.CodeInvalidArgument,
+					"%s is %.32q, expected a log size",
+					rpc.PinnedSizeHeader,
+					text,
+				)
 			}
 			_, arrivalView, _ := getView(config)
 			response, err := next(ctx, request)

@@ -30,8 +30,19 @@ func TestAnswersHaveAChainFromThePinThroughRecentCheckpoints(t *testing.T) {
 	var checkpoints []*pb.Checkpoint
 	requireChain := func(description string, chain *pb.ConsistencyChain, expected []*pb.Checkpoint) {
 		t.Helper()
-		if prefixes := require.Value(rpc.ComputePrefixes(chain)); !slices.EqualFunc(prefixes, expected, rpc.Prefix.Matches) {
-			t.Errorf("%s: the chain has the sizes %v, expected the checkpoints %v", description, chain.GetLogSizes(), expected)
+		if prefixes := require.Value(
+			rpc.ComputePrefixes(chain),
+		); !slices.EqualFunc(
+			prefixes,
+			expected,
+			rpc.Prefix.Matches,
+		) {
+			t.Errorf(
+				"%s: the chain has the sizes %v, expected the checkpoints %v",
+				description,
+				chain.GetLogSizes(),
+				expected,
+			)
 		}
 	}
 	connectWithPin := func(pinnedSize any) connect.ClientOption { return setHeader(rpc.PinnedSizeHeader, pinnedSize) }
@@ -42,8 +53,16 @@ func TestAnswersHaveAChainFromThePinThroughRecentCheckpoints(t *testing.T) {
 		checkpoints = append(checkpoints, response.GetCertificate().GetCheckpoint().GetHeader().GetCheckpoint())
 		requireChain("Submit", response.GetConsistencyChain(), checkpoints)
 	}
-	requireChain("GetDecision", require.Value(service.GetDecision(c.ctx, selectIndex(0))).GetConsistencyChain(), checkpoints)
-	requireChain("ReadLog", require.Value(service.ReadLog(c.ctx, &pb.ReadLogRequest{})).GetConsistencyChain(), checkpoints)
+	requireChain(
+		"GetDecision",
+		require.Value(service.GetDecision(c.ctx, selectIndex(0))).GetConsistencyChain(),
+		checkpoints,
+	)
+	requireChain(
+		"ReadLog",
+		require.Value(service.ReadLog(c.ctx, &pb.ReadLogRequest{})).GetConsistencyChain(),
+		checkpoints,
+	)
 	lookup := &pb.GetDecisionRequest{Selector: selectProposal(make([]byte, 32)).GetSelector(), BeforeSubmit: true}
 	requireChain("lookup", require.Value(service.GetDecision(c.ctx, lookup)).GetConsistencyChain(), checkpoints[:1])
 

@@ -18,7 +18,15 @@ func TestChainHasTheSizesThatThePinMayHaveReached(t *testing.T) {
 		{50, 50, 90, []uint64{50}},
 		{0, 0, 90, nil},
 	} {
-		if sizes := selectChainSizes(test.pinned, test.end, test.arrival, earlier); !slices.Equal(sizes, test.expected) {
+		if sizes := selectChainSizes(
+			test.pinned,
+			test.end,
+			test.arrival,
+			earlier,
+		); !slices.Equal(
+			sizes,
+			test.expected,
+		) {
 			t.Errorf("sizes are %v for %+v", sizes, test)
 		}
 	}

@@ -43,7 +43,8 @@ var loadVersion5Numbers = sync.OnceValue(func() (numbers map[protoreflect.FullNa
 // states none. Before version 6, declog's own clients stated none, and only their other headers identify them.
 func getClientVersion(header http.Header) string {
 	agent := header.Get("User-Agent")
-	isGoClient := strings.HasPrefix(agent, "connect-go/") && header.Get("Accept-Encoding") == "identity" // A generated client accepts gzip.
+	isGoClient := strings.HasPrefix(agent, "connect-go/") &&
+		header.Get("Accept-Encoding") == "identity" // A generated client accepts gzip.
 	switch stated := header.Get(rpc.ProtocolVersionHeader); {
 	case stated != "":
 		return stated
@@ -73,7 +74,11 @@ func refuseUnverifiableAnswers() connect.UnaryInterceptorFunc {
 					configurationErrors.Add(log, err)
 				}
 				if err != nil {
-					return nil, newError(connect.CodeInvalidArgument, "nothing was submitted, because the log's configuration %w", err)
+					return nil, newError(
+						connect.CodeInvalidArgument,
+						"nothing was submitted, because the log's configuration %w",
+						err,
+					)
 				}
 			}
 			response, err := next(ctx, request)
@@ -84,7 +89,11 @@ func refuseUnverifiableAnswers() connect.UnaryInterceptorFunc {
 			case err == nil:
 				return response, nil
 			case isWrite:
-				return nil, newError(connect.CodeInvalidArgument, "the log has decided the request, but its receipt %w, and repeat the request", err)
+				return nil, newError(
+					connect.CodeInvalidArgument,
+					"the log has decided the request, but its receipt %w, and repeat the request",
+					err,
+				)
 			default:
 				return nil, newError(connect.CodeInvalidArgument, "the answer %w", err)
 			}
@@ -96,9 +105,15 @@ func refuseUnverifiableAnswers() connect.UnaryInterceptorFunc {
 // all that it hashes of it. That includes the encoded entries and ballots.
 func checkVersion5Fields(message proto.Message) error {
 	requireKnown := func(parent protoreflect.Descriptor, number int32) error {
-		if numbers, isHashed := loadVersion5Numbers()[parent.FullName()]; isHashed && !slices.Contains(numbers, number) {
-			return fmt.Errorf("has the number %d in %s, which a client of protocol version 5 cannot verify; upgrade the client to version %d",
-				number, parent.Name(), signing.ProtocolVersion)
+		if numbers, isHashed := loadVersion5Numbers()[parent.FullName()]; isHashed &&
+			!slices.Contains(numbers, number) {
+			return fmt.Errorf(
+				"has the number %d in %s, which a client of protocol version 5 cannot verify; "+
+					"upgrade the client to version %d",
+				number,
+				parent.Name(),
+				signing.ProtocolVersion,
+			)
 		}
 		return nil
 	}

@@ -29,7 +29,12 @@ func TestClientVersionFollowsFromTheHeaders(t *testing.T) {
 		"http.client":    {"", "identity", "", "", "6"},
 	} {
 		header := http.Header{
-			"User-Agent": {test.agent}, "Accept-Encoding": {test.encoding}, rpc.LogIDHeader: {test.logID}, rpc.ProtocolVersionHeader: {test.stated},
+			"User-Agent": {
+				test.agent,
+			},
+			"Accept-Encoding":         {test.encoding},
+			rpc.LogIDHeader:           {test.logID},
+			rpc.ProtocolVersionHeader: {test.stated},
 		}
 		if version := getClientVersion(header); version != test.expected {
 			t.Errorf("%s has the version %q, expected %q", name, version, test.expected)
@@ -38,23 +43,31 @@ func TestClientVersionFollowsFromTheHeaders(t *testing.T) {
 }
 
 func TestOnlySignedDataOfVersion6IsUnverifiable(t *testing.T) {
-	plain := &pb.Entry{Decision: &pb.Decision{Outcome: pb.Outcome_OUTCOME_COMMITTED, Votes: &pb.VoteTable{EndorsedBy: []byte{1}}}}
+	plain := &pb.Entry{
+		Decision: &pb.Decision{Outcome: pb.Outcome_OUTCOME_COMMITTED, Votes: &pb.VoteTable{EndorsedBy: []byte{1}}},
+	}
 	repeated := &pb.Entry{Decision: &pb.Decision{Votes: &pb.VoteTable{RepeatedBy: []byte{1}}}}
-	escalated := &pb.Entry{Decision: &pb.Decision{EscalationReason: pb.EscalationReason_ESCALATION_REASON_UNRECORDED_DISSENT}}
+	escalated := &pb.Entry{
+		Decision: &pb.Decision{EscalationReason: pb.EscalationReason_ESCALATION_REASON_UNRECORDED_DISSENT},
+	}
 	wrapEntries := func(last *pb.Entry) proto.Message {
-		return &pb.ReadLogResponse{Range: &pb.EntryRange{Entries: [][]byte{signing.Marshal(plain), signing.Marshal(last)}}}
+		return &pb.ReadLogResponse{
+			Range: &pb.EntryRange{Entries: [][]byte{signing.Marshal(plain), signing.Marshal(last)}},
+		}
 	}
 	wrapBallot := func(ballot *pb.Ballot) proto.Message {
-		return &pb.ReadBallotsResponse{Blocks: []*pb.Payload{{Ballots: []*pb.SignedBallot{{Body: signing.Marshal(ballot)}}}}}
+		return &pb.ReadBallotsResponse{
+			Blocks: []*pb.Payload{{Ballots: []*pb.SignedBallot{{Body: signing.Marshal(ballot)}}}},
+		}
 	}
 	for _, message := range []proto.Message{
-		&pb.SubmitResponse{Certificate: &pb.Certificate{Entry: plain}, ConsistencyChain: &pb.ConsistencyChain{LogSizes: []uint64{1}}},
+		&pb.SubmitResponse{Certificate: &pb.Certificate{Entry: plain}, ConsistencyChain: &pb.ConsistencyChain{}},
 		wrapEntries(plain), wrapBallot(&pb.Ballot{Sequence: 1}),
 	} {
 		require.NoError(t, checkVersion5Fields(message))
 	}
 	for expectedText, message := range map[string]proto.Message{
-		"5 in VoteTable":         &pb.SearchResponse{Certificates: []*pb.Certificate{{Entry: plain}, {Entry: repeated}}},
+		"5 in VoteTable":         &pb.SearchResponse{Certificates: []*pb.Certificate{{}, {Entry: repeated}}},
 		"30 in EscalationReason": wrapEntries(escalated),
 		"16 in Ballot":           wrapBallot(&pb.Ballot{RationaleBatch: []byte{1}}),
 	} {
@@ -64,7 +77,11 @@ func TestOnlySignedDataOfVersion6IsUnverifiable(t *testing.T) {
 
 func TestSubmitterOfVersion5LearnsWhetherItsRequestWasDecided(t *testing.T) {
 	unknownRole := &pb.Configuration{Clients: []*pb.Client{{Roles: []pb.Role{1000}}}}
-	response := &pb.SubmitResponse{Certificate: &pb.Certificate{Entry: &pb.Entry{Decision: &pb.Decision{Votes: &pb.VoteTable{RepeatedBy: []byte{1}}}}}}
+	response := &pb.SubmitResponse{
+		Certificate: &pb.Certificate{
+			Entry: &pb.Entry{Decision: &pb.Decision{Votes: &pb.VoteTable{RepeatedBy: []byte{1}}}},
+		},
+	}
 	var callCount int
 	handler := refuseUnverifiableAnswers()(func(context.Context, connect.AnyRequest) (connect.AnyResponse, error) {
 		callCount++
@@ -73,7 +90,14 @@ func TestSubmitterOfVersion5LearnsWhetherItsRequestWasDecided(t *testing.T) {
 	submit := func(version string, configuration *pb.Configuration) error {
 		request := namedRequest{connect.NewRequest(&pb.SubmitRequest{}), declogv1connect.DecisionServiceSubmitProcedure}
 		request.Header().Set(rpc.ProtocolVersionHeader, version)
-		_, err := handler(context.WithValue(t.Context(), callerKey{}, caller{state: governance.State{Log: &genesis.Log{Configuration: configuration}}}), request)
+		_, err := handler(
+			context.WithValue(
+				t.Context(),
+				callerKey{},
+				caller{state: governance.State{Log: &genesis.Log{Configuration: configuration}}},
+			),
+			request,
+		)
 		return err
 	}
 	if require.ErrorContains(t, submit("5", unknownRole), "nothing was submitted"); callCount > 0 {

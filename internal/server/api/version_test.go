@@ -19,7 +19,10 @@ func TestEarlierClientIsRefusedBeforeItsProposalIsAdmitted(t *testing.T) {
 	// connectWithoutCompression has the options of the Go clients of all releases.
 	connectWithoutCompression := func(options ...connect.ClientOption) declogv1connect.DecisionServiceClient {
 		httpClient := newHTTPClient(t, newTLSConfig(genesistest.ClientName), true)
-		return declogv1connect.NewDecisionServiceClient(httpClient, "https://"+c.endpoints[0], append(options, rpc.NewClientOptions())...)
+		return declogv1connect.NewDecisionServiceClient(
+			httpClient,
+			"https://"+c.endpoints[0],
+			append(options, rpc.NewClientOptions())...)
 	}
 	logID := setHeader(rpc.LogIDHeader, c.Log.ID)
 	request := require.Value(c.client.SignRequest(c.newRequest(0, workload.Valid), false))
@@ -31,11 +34,15 @@ func TestEarlierClientIsRefusedBeforeItsProposalIsAdmitted(t *testing.T) {
 		{connectWithoutCompression(setHeader(rpc.ProtocolVersionHeader, 4)), "protocol version 4"},
 		{connectWithoutCompression(setHeader(rpc.ProtocolVersionHeader, "six")), "expected a number"},
 	} {
-		for _, err := range []error{getError(test.service.Submit(c.ctx, request)), getError(test.service.GetDecision(c.ctx, selectIndex(0)))} {
+		for _, err := range []error{
+			getError(test.service.Submit(c.ctx, request)), getError(test.service.GetDecision(c.ctx, selectIndex(0))),
+		} {
 			requireCode(t, test.expectedText, err, connect.CodeInvalidArgument)
 			require.ErrorContains(t, err, test.expectedText)
 		}
-		if status := require.Value(test.service.GetStatus(c.ctx, &pb.GetStatusRequest{})); status.GetLogSize()+status.GetPendingProposals() > 0 {
+		if status := require.Value(
+			test.service.GetStatus(c.ctx, &pb.GetStatusRequest{}),
+		); status.GetLogSize()+status.GetPendingProposals() > 0 {
 			t.Errorf("a refused client has submitted a proposal: %v", status)
 		}
 	}

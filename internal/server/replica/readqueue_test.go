@@ -53,7 +53,13 @@ func (h *scriptedHost) runFor(duration time.Duration) {
 func (h *scriptedHost) requireState(t *testing.T, pollCount int, results ...Freshness) {
 	t.Helper()
 	if len(h.polls) != pollCount || !slices.Equal(h.results, results) {
-		t.Fatalf("%d reads poll and the results are %v, expected %d and %v", len(h.polls), h.results, pollCount, results)
+		t.Fatalf(
+			"%d reads poll and the results are %v, expected %d and %v",
+			len(h.polls),
+			h.results,
+			pollCount,
+			results,
+		)
 	}
 }
 
