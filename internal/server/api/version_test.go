@@ -46,13 +46,18 @@ func TestEarlierClientIsRefusedBeforeItsProposalIsAdmitted(t *testing.T) {
 			t.Errorf("a refused client has submitted a proposal: %v", status)
 		}
 	}
+	// The fixture's profiles have fields of version 6, but its usual entries have none.
+	version5 := connectWithoutCompression(logID)
+	require.ErrorContains(t, getError(version5.Submit(c.ctx, request)), "nothing was submitted")
 	for _, service := range []declogv1connect.DecisionServiceClient{
 		connectAs(t, genesistest.ClientName, c.endpoints[0]),
 		connectAs(t, genesistest.ClientName, c.endpoints[0], connect.WithGRPC(), logID),
 		connectWithoutCompression(setHeader("User-Agent", "curl/8.14.1")),
-		connectWithoutCompression(logID),
 		connectWithoutCompression(setHeader(rpc.ProtocolVersionHeader, 100)),
 	} {
 		require.Value(service.Submit(c.ctx, request))
+	}
+	if page := require.Value(version5.ReadLog(c.ctx, &pb.ReadLogRequest{})); len(page.GetRange().GetEntries()) != 1 {
+		t.Errorf("a client of version 5 reads %v, expected one entry", page.GetRange())
 	}
 }
