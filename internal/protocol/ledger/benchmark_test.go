@@ -25,11 +25,21 @@ const (
 	batchIntervalBlocks = 2
 )
 
-// judgeLatencies are ranges of blocks between an attempt and a validator's vote.
-var judgeLatencies = []struct {
-	name     string
-	min, max uint64
-}{{"fast-judges", 3, 3}, {"slow-judges", 50, 250}}
+// judgeLatency is the range of blocks between an attempt and a validator's vote. Every seventh validator takes stragglerFactor times as long.
+type judgeLatency struct {
+	name                      string
+	min, max, stragglerFactor uint64
+}
+
+var judgeLatencies = []judgeLatency{{"fast-judges", 3, 3, 1}, {"slow-judges", 50, 250, 1}, {"stragglers", 3, 15, 8}}
+
+func (j judgeLatency) drawBlockCount(random *rand.Rand, validator int) uint64 {
+	blockCount := j.min + random.Uint64N(j.max-j.min+1)
+	if validator%7 == 0 {
+		return blockCount * j.stragglerFactor
+	}
+	return blockCount
+}
 
 // acceptingVerifier keeps signature verification out of the measurements.
 type acceptingVerifier struct{}
@@ -49,7 +59,7 @@ type testBlock struct {
 
 // buildSteadyLoad returns blocks in which each validator stores every attempt and its panel votes on it. All vote on one in 40, and one of them rejects it.
 // Each endorsement cites one of two records for the second obligation. Votes leave at every batchIntervalBlocks-th height.
-func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistest.Fixture, []testBlock) {
+func buildSteadyLoad(blockCount int, latency judgeLatency) (*genesistest.Fixture, []testBlock) {
 	fixture := genesistest.NewWithPanels(validatorCount, signingtest.Verifier{})
 	fixture.Log.Committee.Verifier = acceptingVerifier{}
 	c, random := newChain(fixture), rand.New(rand.NewPCG(1, 2))
@@ -98,7 +108,7 @@ func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistes
 				}
 				isMember := number == 0 || panels[number].Contains(validator)
 				stored := ballot.Statement{Position: c.positions[id], AttemptID: id, Stored: true, Checked: validator%6 == 0}
-				if height := c.height + minLatency + random.Uint64N(maxLatency-minLatency+1); isMember {
+				if height := c.height + latency.drawBlockCount(random, validator); isMember {
 					height += batchIntervalBlocks - 1 - (height-1)%batchIntervalBlocks
 					scheduleStatement(height, validator, ballot.Statement{Position: stored.Position, AttemptID: id, Vote: vote})
 				}
@@ -135,7 +145,7 @@ func queueSteadyRationales(c *chain, previous *Batch) {
 func BenchmarkSteadyLoad(b *testing.B) {
 	const warmupBlocks, measuredBlocks = 250, 250
 	for _, latency := range judgeLatencies {
-		fixture, blocks := buildSteadyLoad(warmupBlocks+measuredBlocks, latency.min, latency.max)
+		fixture, blocks := buildSteadyLoad(warmupBlocks+measuredBlocks, latency)
 		b.Run(latency.name, func(b *testing.B) {
 			durations := map[string]time.Duration{}
 			var l *Ledger
