@@ -61,6 +61,9 @@ type domain struct {
 	judgeTimers, deadlineTimers linkedList[proposal]
 	// canaries holds each canary proposal that takes votes, in order of admission.
 	canaries linkedList[proposal]
+	// lineageTimeouts caches listLineageTimeouts for the block at timeoutsHeight.
+	lineageTimeouts []lineageTimeout
+	timeoutsHeight  uint64
 }
 
 func newDomain(log *genesis.Log, source *genesis.Domain) *domain {

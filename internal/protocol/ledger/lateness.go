@@ -108,19 +108,27 @@ func (l *Ledger) getStageAgeMs(p *proposal) int64 {
 	return l.evidenceMs - max(p.available.admittedAtMs, p.widenedAtMs)
 }
 
+type lineageTimeout struct {
+	members   *validatorset.Set
+	timeoutMs int64
+}
+
+// listLineageTimeouts returns those of the domain in ascending order. They do not change while a block evaluates its proposals.
+func (l *Ledger) listLineageTimeouts(d *domain) []lineageTimeout {
+	if d.timeoutsHeight != l.header.GetHeight() {
+		d.timeoutsHeight, d.lineageTimeouts = l.header.GetHeight(), d.lineageTimeouts[:0]
+		for index := range d.Rule.Lineages {
+			members := &d.Rule.Lineages[index].Members
+			d.lineageTimeouts = append(d.lineageTimeouts, lineageTimeout{members, l.getLineageTimeoutMs(*members)})
+		}
+		slices.SortFunc(d.lineageTimeouts, func(a, b lineageTimeout) int { return cmp.Compare(a.timeoutMs, b.timeoutMs) })
+	}
+	return d.lineageTimeouts
+}
+
 // findStageTimeoutMs returns the age from which the stage cannot commit without overdue members.
 func (l *Ledger) findStageTimeoutMs(p *proposal, expected policy.Tally) (timeoutMs int64) {
-	type lineageTimeout struct {
-		members   *validatorset.Set
-		timeoutMs int64
-	}
-	rule, timeouts := p.domain.Rule, make([]lineageTimeout, 0, 16)
-	for index := range rule.Lineages {
-		members := &rule.Lineages[index].Members
-		timeouts = append(timeouts, lineageTimeout{members, l.getLineageTimeoutMs(*members)})
-	}
-	slices.SortFunc(timeouts, func(a, b lineageTimeout) int { return cmp.Compare(a.timeoutMs, b.timeoutMs) })
-	for ; len(timeouts) > 0 && p.mayBeDecided(expected); timeouts = timeouts[1:] {
+	for timeouts := l.listLineageTimeouts(p.domain); len(timeouts) > 0 && p.mayBeDecided(expected); timeouts = timeouts[1:] {
 		expected.Outstanding, timeoutMs = expected.Outstanding.Subtract(*timeouts[0].members), timeouts[0].timeoutMs
 	}
 	return timeoutMs
