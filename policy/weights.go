@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 	"sort"
 	"strconv"
@@ -166,6 +167,12 @@ func (w *Weights) SumWeight(set validatorset.Set) uint64 { return w.sumCommonWei
 // sumCommonWeight is SumWeight of an intersection, without copies of the sets.
 func (w *Weights) sumCommonWeight(a, b *validatorset.Set) uint64 {
 	var sum uint64
+	if len(w.effective) <= 64 { // The ledger computes about a hundred sums per evaluation.
+		for index := range w.classes {
+			sum += w.classes[index].weight * uint64(bits.OnesCount64(w.classes[index].members[0]&a[0]&b[0]))
+		}
+		return sum
+	}
 	for index := range w.classes {
 		class := &w.classes[index]
 		sum += class.weight * uint64(class.members.CountCommon(a, b))
