@@ -39,7 +39,7 @@ func init() {
 			"TestDeferredVerdictIsFinal", "ordered verdict is|citation row",
 		},
 		{
-			"a deferred vote supports no citation", directory + "votes.go", "support.CitedBy = support.CitedBy.Subtract(omitted)", "",
+			"a deferred vote supports no citation", directory + "citations.go", "&^omitted[index]", "",
 			"TestDeferredVoteSupportsNoCitation", "but the commit rule gives",
 		},
 		{

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"iter"
+	"math/bits"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/policy"
@@ -72,6 +73,15 @@ func (r citationRow) decodeSupport(support *policy.CitationSupport) {
 	support.Verdict, support.Obligation = r.getKey().getVerdict(), r.getKey().getObligation()
 	r.getCitedBy().decodeSet(&support.CitedBy)
 	r.getConfirmedBy().decodeSet(&support.ConfirmedBy)
+}
+
+// countSupporters counts the validators that confirm the row, or that cite it and are not in omitted.
+func (r citationRow) countSupporters(omitted *validatorset.Set) (count int) {
+	citedBy, confirmedBy := r.getCitedBy(), r.getConfirmedBy()
+	for index := range len(citedBy) / 8 {
+		count += bits.OnesCount64(binary.LittleEndian.Uint64(citedBy[8*index:])&^omitted[index] | binary.LittleEndian.Uint64(confirmedBy[8*index:]))
+	}
+	return count
 }
 
 // validatorBitmap is the encoding of a validatorset.Set, padded with zeros to whole words.

@@ -92,12 +92,26 @@ func (r *randomBatches) checkBlock(payload []byte, result *Result) {
 	clear(r.rejecters)
 	for attempt := range r.ledger.ListAttempts() {
 		r.rejecters[attempt.ProposalID] = attempt.proposal.votes.getOrderedRejecters()
+		r.checkValidVoters(&attempt.proposal.votes)
 		for _, attached := range attempt.proposal.votes.deferred.attachments {
 			pendingAuthors := r.ledger.findRationaleBlock(attached.height).getAuthors(attached.ordinal)
 			isValid := !attached.voters.IsEmpty() && attached.voters.Intersect(pendingAuthors).Intersect(attempt.proposal.votes.deferred.getVoters()) == attached.voters
 			requireEqual(r.t, "validity of an attachment", isValid, true)
 		}
 	}
+}
+
+// checkValidVoters compares the ledger's count with the one that verifiers use.
+func (r *randomBatches) checkValidVoters(table *voteTable) {
+	var supports []policy.CitationSupport
+	for _, row := range table.listRows() {
+		var support policy.CitationSupport
+		row.decodeSupport(&support)
+		support.CitedBy = support.CitedBy.Subtract(table.deferred.getFinalVoters())
+		supports = append(supports, support)
+	}
+	expected := fmt.Sprint(policy.FindValidVoters(table.endorsedBy, table.rejectedBy, supports, int(table.obligationCount), table.byzantineCount))
+	requireEqual(r.t, "valid voters", fmt.Sprint(table.findValidVoters()), expected)
 }
 
 // checkDecision requires that the full certificate has a durable rationale for each vote and none for any other validator,

@@ -10,9 +10,6 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// typicalCitationCount is the number of rows up to which findValidVoters does not allocate.
-const typicalCitationCount = 12
-
 // voteTable holds the votes on one proposal. Only a validator's one final vote adds citations, which bounds its size.
 type voteTable struct {
 	obligationCount uint32
@@ -233,16 +230,25 @@ func (t *voteTable) findValidVoters() (endorsers, rejecters validatorset.Set) {
 	return t.findValidVotersWithout(t.deferred.getFinalVoters())
 }
 
+// findValidVotersWithout equals policy.FindValidVoters, because applyVote takes only endorsements with one citation per obligation.
+// It decodes a row only if that makes an endorser invalid or a rejecter valid, which few rows do.
 func (t *voteTable) findValidVotersWithout(omitted validatorset.Set) (endorsers, rejecters validatorset.Set) {
-	supports := make([]policy.CitationSupport, 0, typicalCitationCount)
-	for _, row := range t.listRows() {
-		supports = append(supports, policy.CitationSupport{})
-		support := &supports[len(supports)-1]
-		row.decodeSupport(support)
-		support.CitedBy = support.CitedBy.Subtract(omitted)
+	endorsers = t.endorsedBy.Union(t.deferred.endorsedBy)
+	for start := 0; start < len(t.rows); {
+		row := t.getRow(start)
+		start += len(row)
+		isConfirmed, isRejection := row.countSupporters(&omitted) > t.byzantineCount, row.getKey().getVerdict() == pb.Verdict_VERDICT_REJECT
+		if isConfirmed != isRejection {
+			continue
+		}
+		var citedBy validatorset.Set
+		if row.getCitedBy().decodeSet(&citedBy); isRejection {
+			rejecters.AddAll(&citedBy)
+		} else {
+			endorsers = endorsers.Subtract(citedBy)
+		}
 	}
-	endorsers, rejecters = t.endorsedBy.Union(t.deferred.endorsedBy).Subtract(omitted), t.getOrderedRejecters().Subtract(omitted)
-	return policy.FindValidVoters(endorsers, rejecters, supports, int(t.obligationCount), t.byzantineCount)
+	return endorsers.Subtract(omitted), rejecters.Subtract(omitted)
 }
 
 // hasDissent reports whether an ordered rejection is valid, or whether so many validators have answered without an endorsement
