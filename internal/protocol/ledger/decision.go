@@ -29,11 +29,26 @@ func (l *Ledger) evaluateChanged() {
 	})
 	slices.SortFunc(due, compareProposals)
 	l.result.Entries, l.result.Closed = slices.Grow(l.result.Entries, len(due)), slices.Grow(l.result.Closed, len(due))
-	for _, p := range due {
-		l.evaluateProposal(p)
+	for proposals := range slices.Chunk(due, preloadCount) {
+		l.preloadProposals(proposals)
+		for _, p := range proposals {
+			l.evaluateProposal(p)
+		}
 	}
 	clear(due)
 	l.changed = due[:0]
+}
+
+// preloadProposals is blockStatements.preloadAttempts for evaluateProposal.
+func (l *Ledger) preloadProposals(proposals []*proposal) {
+	var sum uint64
+	for _, p := range proposals {
+		sum += p.votes.preloadVerdicts() + uint64(p.confirmationDeadlineMs+p.graceEndMs) + uint64(p.keyID[0]) + p.firstAttempt.StoredBy[0]
+	}
+	for _, p := range proposals {
+		sum += p.votes.preloadRows()
+	}
+	l.statements.preloadedSum = sum
 }
 
 func (l *Ledger) evaluateProposal(p *proposal) {

@@ -94,7 +94,8 @@ type proposal struct {
 	// votedOnNumber is one more than the index in blockStatements.votedOn, or 0.
 	votedOnNumber uint32
 	// domain is nil if the change matches no single domain.
-	domain *domain
+	domain        *domain
+	firstPosition ballot.Position
 	stage
 	votes voteTable
 
@@ -126,7 +127,6 @@ type proposal struct {
 	// signed is the admitted signature with the earliest expiry, and encodedSigned its encoding.
 	signed                 *pb.SignedProposal
 	encodedSigned          []byte
-	firstPosition          ballot.Position
 	attempts               []*Attempt
 	voteTimer, canaryOrder link[proposal]
 

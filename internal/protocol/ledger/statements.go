@@ -90,17 +90,22 @@ func (s *blockStatements) preloadAttempts(columns []statementColumn) {
 
 // preloadTables is preloadAttempts for tallyVotes.
 func (s *blockStatements) preloadTables(votedOn []proposalVotes) {
-	const cacheLineBytes = 64
 	var sum uint64
 	for _, votes := range votedOn {
 		sum += votes.proposal.votes.preloadVerdicts()
 	}
 	for _, votes := range votedOn {
-		for rows, start := votes.proposal.votes.rows, 0; start < len(rows); start += cacheLineBytes {
-			sum += uint64(rows[start])
-		}
+		sum += votes.proposal.votes.preloadRows()
 	}
 	s.preloadedSum = sum
+}
+
+func (t *voteTable) preloadRows() (sum uint64) {
+	const cacheLineBytes = 64
+	for start := 0; start < len(t.rows); start += cacheLineBytes {
+		sum += uint64(t.rows[start])
+	}
+	return sum
 }
 
 // preloadVerdicts reads each cache line that counting a vote needs.
