@@ -278,6 +278,7 @@ func (l *Ledger) createProposal(candidate *candidate, ordered *BatchAttempt, pos
 	p := l.spareProposals.takeValue()
 	p.identity, p.signed, p.encodedSigned = candidate.identity, ordered.Attempt.GetSignedProposal(), ordered.encoded.SignedProposal
 	p.configuration, p.domain, p.firstPosition = l.current, l.current.findDomain(candidate.domain), position
+	p.variantKeys = candidate.variantKeys
 	if p.bypassReason = l.findBypassReason(p.domain); p.needsVotes() && !p.isObservation() &&
 		(l.isAtAttemptLimit(p.changeID) || l.hasUsedVariantAttempts(p.domain, p.signed.GetProposal(), mayHaveStandingApproval(ordered.Attempt))) {
 		l.limitAttempt(p, ordered.Attempt)

@@ -60,7 +60,9 @@ type BatchAttempt struct {
 type candidate struct {
 	identity
 	domain *genesis.Domain
-	err    error
+	// variantKeys is that of proposal.
+	variantKeys []signing.Digest
+	err         error
 }
 
 // DecodeBatch decodes a block's payload. It skips each malformed ballot, and a malformed payload is an empty batch.
@@ -122,11 +124,18 @@ func (b *Batch) listCandidates(log *genesis.Log) []candidate {
 
 func (b *Batch) inspectAttempts(log *genesis.Log) []candidate {
 	candidates := make([]candidate, 0, len(b.Attempts))
+	domains := map[*genesis.Domain]*domain{}
 	for _, record := range b.Ballots {
 		for range record.Ballot.GetAttempts() {
 			inspected := candidate{err: errBallotSignature}
 			if record.IsValid {
 				inspected = inspectAttempt(log, &b.Attempts[len(candidates)])
+			}
+			if source := inspected.domain; source != nil {
+				if domains[source] == nil {
+					domains[source] = newDomain(log, source)
+				}
+				inspected.variantKeys = domains[source].listPendingVariantKeys(b.Attempts[len(candidates)].Attempt.GetSignedProposal().GetProposal())
 			}
 			candidates = append(candidates, inspected)
 		}

@@ -122,7 +122,7 @@ type proposal struct {
 	extraWaitMs int64
 
 	identity
-	// variantKeys are the keys of Ledger.drawsByVariant that count the proposal.
+	// variantKeys are the keys of Ledger.drawsByVariant that count the proposal, unless it is a canary or takes no votes.
 	variantKeys []signing.Digest
 	// signed is the admitted signature with the earliest expiry, and encodedSigned its encoding.
 	signed                 *pb.SignedProposal

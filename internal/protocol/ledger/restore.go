@@ -228,6 +228,9 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	if p.recordsVotes() && (p.domain == nil || p.domain.Rule == nil && !p.domain.IsObserved) {
 		return nil, fmt.Errorf("policy %.32x has no profile, but the proposal takes votes", message.GetPolicyDigest())
 	}
+	if p.domain != nil {
+		p.variantKeys = p.domain.listPendingVariantKeys(source)
+	}
 	l.addProposal(p)
 	p.votes.restoreMessage(message.GetVotes(), bitmaps)
 	p.votes.excluded, p.failureNotices = bitmaps.decodeSet(message.GetExcluded()), bitmaps.decodeSet(message.GetFailureNotices())

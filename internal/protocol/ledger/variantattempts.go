@@ -41,13 +41,9 @@ func (d *domain) listVariantAttempts(source *pb.Proposal, hasStandingApproval bo
 	return attempts
 }
 
-// listPendingVariantKeys returns the keys under which p holds an attempt. Any later attempt of p may turn out to have a standing approval.
-func (p *proposal) listPendingVariantKeys() (keys []signing.Digest) {
-	if p.isCanary || p.isObservation() {
-		return nil
-	}
-	source := p.signed.GetProposal()
-	for _, attempts := range slices.Concat(p.domain.listVariantAttempts(source, true), p.domain.listVariantAttempts(source, false)) {
+// listPendingVariantKeys returns the keys under which a proposal holds an attempt. Any later attempt may turn out to have a standing approval.
+func (d *domain) listPendingVariantKeys(source *pb.Proposal) (keys []signing.Digest) {
+	for _, attempts := range slices.Concat(d.listVariantAttempts(source, true), d.listVariantAttempts(source, false)) {
 		if !slices.Contains(keys, attempts.key) {
 			keys = append(keys, attempts.key)
 		}
@@ -57,8 +53,8 @@ func (p *proposal) listPendingVariantKeys() (keys []signing.Digest) {
 
 // countPendingVariant takes a proposal that takes votes. delta is 1 at its admission, and -1 at its end.
 func (l *Ledger) countPendingVariant(p *proposal, delta int) {
-	if delta > 0 {
-		p.variantKeys = p.listPendingVariantKeys()
+	if p.isCanary || p.isObservation() {
+		return
 	}
 	for _, key := range p.variantKeys {
 		if l.drawsByVariant[key] += delta; l.drawsByVariant[key] == 0 {
