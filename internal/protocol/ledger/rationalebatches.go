@@ -264,10 +264,15 @@ func (l *Ledger) removeBatches(block *rationaleBlock, isDurable bool) {
 }
 
 func (l *Ledger) buildRationaleBundle(pending *PendingRationales) *pb.RationaleBundle {
-	durable := &pb.RationaleBundle{
-		Author: l.log.Validators[pending.Author].GetName(), Encoding: pending.BuildEncoding(),
-		Epoch: l.log.GetEpoch(), Height: l.header.GetHeight(),
-	}
+	messages := &struct {
+		bundle    pb.RationaleBundle
+		encoding  pb.Encoding
+		shardRoot signing.Digest
+	}{shardRoot: pending.ShardRoot}
+	durable := &messages.bundle
+	messages.encoding.ShardRoot, messages.encoding.PackedSize = messages.shardRoot[:], pending.PackedSize
+	durable.Author, durable.Encoding = l.log.Validators[pending.Author].GetName(), &messages.encoding
+	durable.Epoch, durable.Height = l.log.GetEpoch(), l.header.GetHeight()
 	if pending.Signed != (ballot.HeightRange{}) || pending.Converted != (ballot.HeightRange{}) {
 		durable.Heights = pending.BuildHeights()
 	}

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/pilgrim-cloud/declog/internal/net/wire"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -24,12 +25,25 @@ func (s *rationaleState) addUnsealed(durable *pb.RationaleBundle, hasBuckets boo
 	}
 }
 
+// appendToBucket uses the field numbers of rationale.proto.
 func (s *rationaleState) appendToBucket(durable *pb.RationaleBundle) {
 	if len(s.buckets) == 0 || len(s.buckets[len(s.buckets)-1].data) >= bucketTargetBytes {
 		s.buckets = append(s.buckets, &rationaleBucket{})
 	}
 	newest := s.buckets[len(s.buckets)-1]
-	newest.data, newest.lastHeight = protowire.AppendBytes(newest.data, signing.Marshal(durable)), durable.GetHeight()
+	w := wire.Writer{Encoded: append(newest.data, 0)} // EndMessage replaces that byte with the length.
+	start := len(w.Encoded)
+	w.WriteString(1, durable.GetAuthor())
+	w.WriteUint64(2, durable.GetNumber())
+	writeEncoding(&w, 3, durable.GetEncoding())
+	if durable.GetHeights() != nil {
+		w.Encoded = protowire.AppendBytes(protowire.AppendTag(w.Encoded, 4, protowire.BytesType), signing.Marshal(durable.GetHeights()))
+	}
+	w.WriteUint64(5, uint64(durable.GetCreatedAtMs()))
+	w.WriteUint64(6, durable.GetEpoch())
+	w.WriteUint64(7, durable.GetHeight())
+	w.EndMessage(start)
+	newest.data, newest.lastHeight = w.Encoded, durable.GetHeight()
 }
 
 // moveToBuckets is called at the first block of version 6.
