@@ -32,8 +32,9 @@ type Outbox interface {
 // PanelChooser sets the panel and the first stage of an attempt, and returns the validators that will judge and check it.
 type PanelChooser interface {
 	AssignPanel(attempt *pb.Attempt, keyID signing.Digest) evidence.Recipients
-	// GetLagging returns the validators whose acknowledgements keep coming after those of a quorum.
+	// GetLagging returns the validators whose ballots or acknowledgements keep arriving after those of the others.
 	GetLagging() validatorset.Set
+	SetJudgeTime(judgeTime time.Duration)
 }
 
 // Voter describes this validator's backlog of judgments.

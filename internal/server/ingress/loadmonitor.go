@@ -206,6 +206,7 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	m.controller.SampleQueue(&sample)
 	sample.ActiveIngressCount, sample.IsClusterOverloaded = len(m.reports.ListStorageDelays()), m.reports.CountOverloaded() > log.ByzantineCount
 	sample.PendingCount, sample.JudgeTime = len(m.pending), m.reports.GetJudgeTime(log.ByzantineCount)
+	m.config.Panels.SetJudgeTime(sample.JudgeTime)
 	sample.IsUnavailable = m.config.CheckReadiness() != nil && m.config.Finalized.GetCheckpoint().GetLogSize() > 0
 	sample.LongestUnstored, sample.OrderingTime = m.findLongestWait(unstored, now), m.config.Finalized.GetOrderingTime()
 	sample.StorageGap = min(sample.LongestUnstored, now-m.lastStoredAt)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
@@ -23,6 +24,8 @@ const (
 	maxLaggingDivisor = 5
 	// bestPanelWeight is the factor by which a panel with the fewest readers is drawn more often than one with a further stage.
 	bestPanelWeight = 4
+	// Beside judges that take longer than maxQuickJudgeTime, a wait of some rounds for a straggler does not justify further calls.
+	maxQuickJudgeTime = 250 * time.Millisecond
 )
 
 // DroppedPanels passes ledger.Result.DroppedPanels to the next epoch's replica. A retry gets the same panel, whose judges resume their calls.
@@ -36,6 +39,9 @@ type PanelChooser struct {
 	evidence    *evidence.Service
 	dropped     *DroppedPanels
 	monitor     panelMonitor
+	stragglers  stragglerMonitor
+	// judgeTime is the argument of SetJudgeTime.
+	judgeTime time.Duration
 	// random cannot be predicted by a client or a peer.
 	random *rand.Rand
 	// The attempts of one batch of pushes share these draws. The same validators then get all its bundles,
@@ -59,6 +65,7 @@ func (c *PanelChooser) HandleProposed(batch *ledger.Batch) {
 		}
 	}
 	c.monitor.observeAuthors(authors, committee)
+	c.stragglers.observeAuthors(authors, committee)
 }
 
 // HandleFinalized updates the validators' health from a finalized block.
@@ -68,10 +75,16 @@ func (c *PanelChooser) HandleFinalized(result *ledger.Result) {
 	}
 	c.monitor.observeActivity(result.Panels)
 	c.monitor.observeAcknowledgers(result.Panels.Acknowledgers, len(c.environment.Log.Validators))
+	c.stragglers.observeAcknowledgers(result.Panels.Acknowledgers, len(c.environment.Log.Validators))
 }
 
-// GetLagging returns the validators whose acknowledgements keep arriving after those of a quorum.
-func (c *PanelChooser) GetLagging() validatorset.Set { return c.monitor.lagging }
+// SetJudgeTime records the duration of a call that the slower judges of the committee report.
+func (c *PanelChooser) SetJudgeTime(judgeTime time.Duration) { c.judgeTime = judgeTime }
+
+// GetLagging returns the validators whose ballots or acknowledgements keep arriving after those of the others.
+func (c *PanelChooser) GetLagging() validatorset.Set {
+	return c.monitor.lagging.Union(c.stragglers.stragglers)
+}
 
 // AssignPanel sets the panel and the first stage of an attempt with the idempotency key keyID.
 func (c *PanelChooser) AssignPanel(attempt *pb.Attempt, keyID signing.Digest) evidence.Recipients {
@@ -91,6 +104,10 @@ func (c *PanelChooser) AssignPanel(attempt *pb.Attempt, keyID signing.Digest) ev
 		forecast := panelForecast{rule: domain.Rule, healthy: healthy, timely: timely, waivedLineage: c.speculative.GetWaivedLineage(domain)}
 		if healthy.Subtract(timely).Count()*maxLaggingDivisor > len(log.Validators) {
 			forecast.timely = healthy
+		}
+		if c.judgeTime <= maxQuickJudgeTime {
+			forecast.prompt = forecast.timely.Subtract(c.stragglers.stragglers)
+			timely = timely.Intersect(forecast.prompt)
 		}
 		number, isPinned := c.speculative.FindPinnedPanel(keyID)
 		panel := domain.FindPanel(number)
@@ -127,7 +144,28 @@ type panelForecast struct {
 	rule *policy.Rule
 	// healthy holds the validators that are expected to endorse, and timely those of them that do not lag.
 	healthy, timely validatorset.Set
-	waivedLineage   string
+	// prompt holds the timely validators that are no stragglers. It is empty if the judges are too slow for that to matter.
+	prompt        validatorset.Set
+	waivedLineage string
+}
+
+// hasPromptReserve reports whether the prompt members of panel commit despite the judges' usual errors:
+// three quarters of its slack, or an average member of each lineage that has a straggler.
+func (f panelForecast) hasPromptReserve(panel *policy.Panel) bool {
+	if f.rule.SumWeight(panel.Members.Intersect(f.prompt)) < panel.Threshold+(panel.Weight-panel.Threshold)*3/4 {
+		return false
+	}
+	for index, lineage := range panel.Lineages {
+		members := lineage.Members.Intersect(f.prompt)
+		if members == lineage.Members || f.rule.Lineages[index].Name == f.waivedLineage {
+			continue
+		}
+		weight := f.rule.SumWeight(members)
+		if weight-weight/uint64(max(members.Count(), 1)) < f.rule.GetMinimum(index) {
+			return false
+		}
+	}
+	return true
 }
 
 // predictStage returns the index of the panel's first stage that the timely validators can commit with a reserve
@@ -138,7 +176,10 @@ func (f panelForecast) predictStage(panel *policy.Panel) int {
 	for index, stage := range panel.Stages {
 		if f.rule.SumWeight(stage.Members.Intersect(f.healthy)) >= stage.Threshold+slack/2 &&
 			f.rule.SumWeight(stage.Members.Intersect(f.timely)) >= stage.Threshold+slack/4 && f.rule.MeetsStage(stage, f.timely, f.waivedLineage) {
-			return index
+			// Stragglers add at most one step, and never ask all validators, because further reads would make more of them.
+			if index > 0 || len(panel.Stages) <= 2 || f.prompt.IsEmpty() || f.hasPromptReserve(panel) {
+				return index
+			}
 		}
 	}
 	return len(panel.Stages) - 1
