@@ -15,6 +15,7 @@
 | [V6-9](v6-9-search-results-outdated.md) | Closed | open search results missed later events; also U2 and U3 |
 | [V6-18](v6-18-readers-in-every-generator.md) | Closed | `bench` started its readers and followers in every generator |
 | [V6-19](v6-19-follow-omits-escalations.md) | Closed | `escalations list --follow` never printed the escalations that its first list omitted |
+| [V6-20](v6-20-deleted-spare-segment.md) | Closed | a deleted spare segment stopped the replica |
 
 ## The bugs of release 0.4, and those found while fixing them
 
