@@ -95,7 +95,7 @@ func (c *Client) SubmitAction(ctx context.Context, signed *pb.SignedAction) (*ve
 		}
 		response, err := target.getService().SubmitAction(ctx, &pb.SubmitActionRequest{SignedAction: governance.AbridgeReceipt(signed)})
 		if err != nil {
-			return nil, err
+			return nil, explainDiscardedFields(err, signed.GetAction())
 		}
 		return c.verifyProposalCertificate(response.GetCertificate(), signing.HashAction(signed.GetAction()))
 	}

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"connectrpc.com/connect"
 
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -42,3 +45,21 @@ func checkValidatorVersion(next connect.UnaryFunc) connect.UnaryFunc {
 		return response, err
 	}
 }
+
+// explainDiscardedFields adds the cause to the refusal of action by a validator before version 6,
+// which discards the fields of that version and then reports an invalid signature.
+func explainDiscardedFields(err error, action *pb.Action) error {
+	failure, hasCode := errors.AsType[*connect.Error](err)
+	if !hasCode || !slices.ContainsFunc(action.GetChange().GetOperations(), governance.HasVersion6Field) {
+		return err
+	}
+	version, parseErr := strconv.Atoi(failure.Meta().Get(rpc.ProtocolVersionHeader))
+	if parseErr != nil || version >= 6 || !slices.Contains(refusalCodes, failure.Code()) {
+		return err
+	}
+	return connect.NewWireError(failure.Code(), fmt.Errorf("the action's profile or draw needs protocol version 6, "+
+		"and the validator has version %d; draft and sign it with the command of the validators' release: %s",
+		version, failure.Message()))
+}
+
+var refusalCodes = []connect.Code{connect.CodeInvalidArgument, connect.CodePermissionDenied}

@@ -2,8 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -59,5 +64,26 @@ func TestCurrentValidatorsReplaceAnOldOne(t *testing.T) {
 	); resources != "a" ||
 		err != nil {
 		t.Errorf("found %q with error %v, expected a", resources, err)
+	}
+}
+
+func TestRefusalOfANewProfileByAnEarlierValidatorNamesTheVersions(t *testing.T) {
+	for _, test := range []struct {
+		version           string
+		derivationVersion uint32
+		code              connect.Code
+		isExplained       bool
+	}{
+		{"5", 1, connect.CodeInvalidArgument, true}, {"6", 1, connect.CodeInvalidArgument, false},
+		{"5", 0, connect.CodeInvalidArgument, false}, {"5", 1, connect.CodeUnavailable, false},
+	} {
+		failure := connect.NewWireError(test.code, errors.New("signature is invalid"))
+		failure.Meta().Set(rpc.ProtocolVersionHeader, test.version)
+		profile := &pb.Profile{DerivationVersion: test.derivationVersion}
+		change := &pb.ConfigurationChange{Operations: []*pb.Operation{{Body: &pb.Operation_InstallProfile{InstallProfile: profile}}}}
+		err := explainDiscardedFields(failure, &pb.Action{Body: &pb.Action_Change{Change: change}})
+		if strings.Contains(err.Error(), "the validator has version 5") != test.isExplained || connect.CodeOf(err) != test.code {
+			t.Errorf("%+v gives the error %v", test, err)
+		}
 	}
 }

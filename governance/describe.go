@@ -204,7 +204,7 @@ func (s State) DescribeDomain(name string, timeMs int64) string {
 	case domain.Rule == nil:
 		return "uncalibrated: no profile for its policy and the validators"
 	case domain.FindDefect() != nil:
-		return "uncalibrated: " + domain.FindDefect().Error()
+		return "uncalibrated once validators run release 0.6: " + domain.FindDefect().Error()
 	case !domain.Rule.IsInForce(timeMs):
 		return "uncalibrated: the profile expired at " + formatTime(domain.Rule.Profile.GetExpiresAtMs())
 	default:

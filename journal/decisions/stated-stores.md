@@ -47,3 +47,9 @@ Only the deletion policy got revision 6, because each new revision needs a calib
 
 Each attestor of backups needs the table, and the deletion domain a new calibration. A backup in the store of its source is refused, even beside the deleted path.
 One store under two IDs remains an error of its operators that no validator can see. `mayContain` stays as 408 frozen lines.
+
+## Before the validators are upgraded
+
+A model that tested the fix got no backup past it, but found two wrong answers of the new command against validators of release 0.5.
+`status` said that the deletion domain could not commit while it still did. It now applies the defects of version 6 only if no ready validator has an earlier version, and otherwise says that the domain still commits.
+And a new profile was refused with "signature is invalid", because those validators discard `derivation_version`. The error now names both versions.

@@ -86,7 +86,7 @@ func CollectCluster(ctx context.Context, source Source, timeout time.Duration) *
 		return c
 	}
 	c.Governance, c.Report = state, Assess(state, c.Reference, answers...)
-	c.Report.Domains = selectMedianDomains(state, answers)
+	c.Report.Domains = selectMedianDomains(state, answers, c.precedesVersion6())
 	c.replaceUnreadySteps()
 	return c
 }
@@ -132,11 +132,13 @@ func (c *Cluster) demoteEarlierEpochs() {
 }
 
 // selectMedianDomains orders the assessments of each domain as DomainStates does, so a minority cannot make it active or inactive.
-func selectMedianDomains(state governance.State, statuses []*pb.GetStatusResponse) (domains []Domain) {
+func selectMedianDomains(state governance.State, statuses []*pb.GetStatusResponse, precedesVersion6 bool) (domains []Domain) {
 	for _, source := range state.Log.ListDomains() {
 		assessments := make([]Domain, len(statuses))
 		for index, status := range statuses {
-			assessments[index] = newAssessor(state, status, statuses...).assessDomain(source)
+			a := newAssessor(state, status, statuses...)
+			a.precedesVersion6 = precedesVersion6
+			assessments[index] = a.assessDomain(source)
 		}
 		slices.SortFunc(assessments, func(a, b Domain) int {
 			return cmp.Or(slices.Index(DomainStates, a.State)-slices.Index(DomainStates, b.State), cmp.Compare(b.Margin, a.Margin))

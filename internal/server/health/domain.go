@@ -139,7 +139,7 @@ func (a assessor) selectState(domain Domain, source *genesis.Domain) (state, cau
 		return DomainUnavailable, "the epoch is ending, so no proposal is admitted", "wait for the next epoch, and start its new validators"
 	case source.IsObserved:
 		return DomainObserved, "nothing commits, and gateways pass its calls", "draw and label a sample, and install a profile; see `declog sample --help`"
-	case source.Policy.FindDefect() != nil:
+	case source.Policy.FindDefect() != nil && !a.precedesVersion6:
 		return DomainUncalibrated, source.Policy.FindDefect().Error(), "sign `declog governance draft --shipped-policies` " +
 			"with new --votes, or install a policy that compares source_store and backup_store"
 	case rule == nil:
@@ -148,7 +148,7 @@ func (a assessor) selectState(domain Domain, source *genesis.Domain) (state, cau
 		return DomainUncalibrated, rule.GetDefect().Error(), fmt.Sprintf("sign `declog governance draft --observe %s`, and calibrate it on a new sample", domain.Name)
 	case rule.GetDefect() != nil:
 		return DomainUncalibrated, rule.GetDefect().Error(), "give each lineage and source one spelling, then " + calibrateStep
-	case source.FindDefect() != nil:
+	case source.FindDefect() != nil && !a.precedesVersion6:
 		return DomainUncalibrated, source.FindDefect().Error(), "sign `declog governance draft --votes` with the same or new votes"
 	case !rule.IsInForce(a.status.GetLedgerTimeMs()):
 		return DomainExpired, "its profile expired at " + formatTime(domain.ProfileExpiresAtMs), calibrateStep

@@ -58,6 +58,8 @@ type assessor struct {
 	status *pb.GetStatusResponse
 	// usable holds the responsive validators that have a working judge.
 	responsive, usable validatorset.Set
+	// precedesVersion6 is set if the validators still commit in a domain with a defect of genesis.Domain.FindDefect.
+	precedesVersion6 bool
 }
 
 func removeNames(log *genesis.Log, set validatorset.Set, names []string) validatorset.Set {
@@ -78,7 +80,7 @@ func newAssessor(state governance.State, status *pb.GetStatusResponse, peers ...
 			unusableNames = append(unusableNames, peer.GetValidator())
 		}
 	}
-	return assessor{state, status, responsive, removeNames(state.Log, responsive, unusableNames)}
+	return assessor{state: state, status: status, responsive: responsive, usable: removeNames(state.Log, responsive, unusableNames)}
 }
 
 // Assess ignores the names in status that state lacks. peers are the statuses of any validators, of which it reads only judge_fault.
