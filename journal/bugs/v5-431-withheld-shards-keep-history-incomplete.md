@@ -16,6 +16,10 @@ On saturated cores, a real replacement that missed pushes by itself stayed incom
 - Repairing a shard of rationales at once passes the test. It was not kept: the delay keeps a congested link from fetching `t+1` shards for each late offer, and several liars could still keep one repair in progress at all times.
 - Ignoring the recent shards that the validator has not acknowledged would be safe for a handover, because a quorum of the current committee has them. It was not built: it weakens the documented meaning of `history_complete`, which the simulator's final check enforces. A handover needs a status field of its own for that.
 
+## Release 0.6
+
+The second attempt was built for rationales, whose shards the documented meaning never included. [Their new rate](../decisions/storage-of-small-batches.md) made it necessary. The bug remains for evidence.
+
 ## Test
 
-`TestHistoryIsCompleteAlthoughOneAuthorWithholdsItsRationaleShards` is expected to fail.
+`TestHistoryIsCompleteAlthoughOneIngressWithholdsItsShards` is expected to fail. `TestHistoryIsCompleteAlthoughOneAuthorWithholdsItsRationaleShards` passes.
