@@ -54,13 +54,21 @@ type Text struct {
 	IsQueued bool
 }
 
-// searchBundle also searches the texts that departed validators have handed over.
-func (q Query) searchBundle(sections []byte) Text {
-	text := q.searchSections(sections)
-	for content, remaining, isFound := cutWrapper(sections); isFound && text.Content == nil; content, remaining, isFound = cutWrapper(remaining) {
+// searchWrappers searches the texts that departed validators have handed over.
+func (q Query) searchWrappers(sections []byte) (text Text) {
+	for isFound := true; isFound && text.Content == nil; {
+		var content []byte
+		content, sections, isFound = cutWrapper(sections)
 		text = q.searchSections(content)
 	}
 	return text
+}
+
+func (q Query) searchBundle(sections []byte) Text {
+	if text := q.searchSections(sections); text.Content != nil {
+		return text
+	}
+	return q.searchWrappers(sections)
 }
 
 func (q Query) searchSections(sections []byte) Text {
@@ -195,8 +203,7 @@ type search struct {
 	done     func(Text, error)
 }
 
-func (s *search) finishWithText(sections []byte) (isFound bool) {
-	text := s.searchBundle(sections)
+func (s *search) finishWithText(text Text) (isFound bool) {
 	if text.Content != nil {
 		s.done(text, nil)
 	}
@@ -210,7 +217,7 @@ func (s *search) searchBlocks(endHeight uint64, next func()) {
 		return
 	}
 	s.index.FindInline(s.Entry, s.InlineBallot, endHeight, func(found archive.InlineRationales, err error) {
-		if s.firstErr = cmp.Or(s.firstErr, err); !s.finishWithText(found.Sections) {
+		if s.firstErr = cmp.Or(s.firstErr, err); !s.finishWithText(s.searchSections(found.Sections)) {
 			s.searchBlocks(found.NextEndHeight, next)
 		}
 	})
@@ -228,7 +235,7 @@ func (s *search) searchNamedBundle(next func()) {
 		if durable == nil {
 			next()
 		} else {
-			s.searchBundles([]*pb.RationaleBundle{durable}, next)
+			s.searchBundles([]*pb.RationaleBundle{durable}, s.searchSections, next)
 		}
 	})
 }
@@ -251,11 +258,13 @@ func (s *search) searchCandidates(firstHeight uint64, next func()) {
 			}
 		}
 		if s.firstErr = cmp.Or(s.firstErr, err); page.NextHeight != 0 {
-			s.searchBundles(likely, func() { s.searchCandidates(page.NextHeight, next) })
+			s.searchBundles(likely, s.searchBundle, func() { s.searchCandidates(page.NextHeight, next) })
 			return
 		}
 		slices.Reverse(s.unlikely)
-		s.searchBundles(slices.Concat(likely, s.unlikely, s.foreign), next)
+		s.searchBundles(append(likely, s.unlikely...), s.searchBundle, func() {
+			s.searchBundles(s.foreign, s.searchWrappers, next)
+		})
 	})
 }
 
@@ -264,7 +273,7 @@ func (s *search) hasDeparted(name string, epoch uint64) bool {
 	return !isMember
 }
 
-func (s *search) searchBundles(bundles []*pb.RationaleBundle, next func()) {
+func (s *search) searchBundles(bundles []*pb.RationaleBundle, searchText func(sections []byte) Text, next func()) {
 	if len(bundles) == 0 {
 		next()
 		return
@@ -274,8 +283,8 @@ func (s *search) searchBundles(bundles []*pb.RationaleBundle, next func()) {
 		if s.firstErr = cmp.Or(s.firstErr, err); err == nil {
 			s.packedByRoot.Add(root, packed)
 		}
-		if !s.finishWithText(getCiphertexts(packed)) {
-			s.searchBundles(bundles[1:], next)
+		if !s.finishWithText(searchText(getCiphertexts(packed))) {
+			s.searchBundles(bundles[1:], searchText, next)
 		}
 	}
 	if packed, isCached := s.packedByRoot.Get(root); isCached {
