@@ -16,6 +16,7 @@
 | [V6-18](v6-18-readers-in-every-generator.md) | Closed | `bench` started its readers and followers in every generator |
 | [V6-19](v6-19-follow-omits-escalations.md) | Closed | `escalations list --follow` never printed the escalations that its first list omitted |
 | [V6-20](v6-20-deleted-spare-segment.md) | Closed | a deleted spare segment stopped the replica |
+| [V6-30](v6-30-deleted-spare-segment.md) | Closed | the deletion of the spare segment failed a sync |
 
 ## The bugs of release 0.4, and those found while fixing them
 
@@ -378,7 +379,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-460](v5-460-python-rejection-without-usage.md) | Closed | the Python agent lost a rejection that came without `usage` |
 | [V5-461](v5-461-objection-checks-lower-vote-latency.md) | Closed | objection checks lowered the measured latency of the judges |
 | [V5-462](v5-462-redaction-test-without-a-control.md) | Closed | a test of a redaction passed with any key |
-| [V5-463](v5-463-partial-partition-in-backlog.md) | Open | a partial partition during a backlog escalates valid proposals |
+| [V5-463](v5-463-partial-partition-in-backlog.md) | Closed | a partial partition during a backlog escalates valid proposals |
 | [V5-441](v5-441-single-use-denial-spares-other-changes.md) | Closed | under a policy without `single_use`, a denial withdrew only its own change |
 | [V5-442](v5-442-leader-biases-sample.md) | Closed | a lying leader can choose among the samples of a draw |
 | [V5-443](v5-443-s3-prefix-refuses-deletions.md) | Closed | some values of `resource_prefix` made the policy refuse every deletion |

@@ -1,4 +1,4 @@
-# V5-372: with rationales, three fault tests miss their targets (open)
+# V5-372: with rationales, three fault tests miss their targets (one remains open)
 
 The model that fixed [P1](p1-vote-precedes-its-rationale.md) found it by giving every simulated vote a rationale.
 
@@ -12,7 +12,17 @@ The model that fixed [P1](p1-vote-precedes-its-rationale.md) found it by giving 
 
 **Cause.** A vote waits for up to two bundles, and each needs several rounds, which these faults make slow. The shards probably also take a share of the slow links; that was not measured.
 
-**Expected failures.** `rationalelatency_test.go` repeats the three tests with rationales. Each has a looser limit that must hold. That of the pausing survivors requires the target instead, which its current run meets.
+## Release 0.6
+
+[Ordered batches](../decisions/ordered-rationale-batches.md) end most of it. Every simulated vote now has a text, so the original tests apply with their own targets, and their looser copies are deleted.
+
+| Test | Release 0.5, with texts | Version 6, with texts |
+|---|---|---|
+| Faulty leaders | 8 of 11 miss | All meet their targets with the seeds 0 to 3. A killed leader costs 195 ms |
+| Slow links, and the admission that follows them | 44 decisions/s | 52. Both meet their targets with the seeds 0 to 3 |
+| Pausing survivors, share within 3 s | 96%, 94% and 83% with the seeds 1 to 3 | 100% with the seeds 0, 1, 3, 4 and 5, and **98% with seed 2** |
+
+That miss keeps the issue open. Without texts, release 0.5 had 100% with the seeds 2, 4 and 5, and a p50 of 1.1 to 1.4 s instead of 1.3 to 1.6 s. A batch still costs one round, and every round here waits for a pausing validator.
 
 ## Failed attempts and other options
 
