@@ -65,6 +65,8 @@ export function findValidVoters(table, configuration, obligationCount) {
   const voters = {VERDICT_ENDORSE: decodeMembers(table.endorsed_by), VERDICT_REJECT: decodeMembers(table.rejected_by)};
   const everyone = [...Object.values(voters), ...table.abstentions.map((/** @type {Message} */ row) => decodeBitmap(row.validators, validatorCount))].flat();
   requireCondition(new Set(everyone).size === everyone.length, 'a validator has more than one verdict');
+  const repeaters = decodeBitmap(table.repeated_by, validatorCount);
+  requireCondition(repeaters.every((repeater) => everyone.includes(repeater)), 'repeated_by has a validator without a verdict');
 
   /** @type {Message[]} */
   const confirmedRows = table.citations.filter((/** @type {Message} */ row) => {

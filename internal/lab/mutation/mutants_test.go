@@ -89,7 +89,7 @@ var mutants = []mutant{
 	},
 	{
 		"a bundle of rationales needs more than f checks",
-		[]patch{{"internal/protocol/ledger/rationales.go", "(&holders, &c.checkedBy)", "(&holders, &holders)"}},
+		[]patch{{"internal/protocol/ledger/rationalecandidates.go", "(&holders, &c.checkedBy)", "(&holders, &holders)"}},
 		"./internal/protocol/ledger", "TestRationaleBundleNeedsAQuorumOfHoldersAndMoreThanFCheckers", "bundles with f checkers",
 	},
 	{

@@ -247,7 +247,7 @@ func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 		l.markVotingChanged() // irrelevantCount, which snapshots omit, holds only for the rules that computed it.
 	}
 	if previousVersion < version6 && l.getRules().IsVersion6 {
-		l.archive.rationales.moveToBuckets()
+		l.archive.rationales.enterVersion6()
 	}
 	l.markInheritedResolutions()
 	l.markUpgradeSequence()

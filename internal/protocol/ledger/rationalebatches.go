@@ -205,7 +205,7 @@ func (l *Ledger) settleRationales(batch *Batch) {
 		if record.IsValid { // A malformed list has no heights.
 			heights, _ = ballot.DecodeRationaleAcknowledgements(heights[:0], record.Ballot.GetRationaleAcknowledgements())
 			for index := range heights {
-				l.addRationaleHolders(int(record.Ballot.GetValidator()), &heights[index])
+				l.addBatchHolder(int(record.Ballot.GetValidator()), &heights[index])
 			}
 		}
 	}
@@ -221,7 +221,7 @@ func (l *Ledger) settleRationales(batch *Batch) {
 	})
 }
 
-func (l *Ledger) addRationaleHolders(validator int, acknowledged *ballot.AcknowledgedHeight) {
+func (l *Ledger) addBatchHolder(validator int, acknowledged *ballot.AcknowledgedHeight) {
 	block := l.findRationaleBlock(acknowledged.Height)
 	if block == nil || block.listDigest != acknowledged.ListDigest {
 		return

@@ -291,6 +291,8 @@ func TestUpgradeKeepsBundlesAndVotesOfVersion5(t *testing.T) {
 	h.queueVote(newSpan(20, 40), id, addRationale(newEndorsement(""))) // Release 0.5 signed these after their texts were durable.
 	h.getQueuedRationales(1).batch = ballot.NewRationaleBatch(candidate.GetEncoding(), nil).Encode()
 	h.makeDurable(h.executeBlock(0).Rationales.Admitted...)
+	h.orderRationaleBallots(h.signDurableRationales(h.newRationaleBundle(2, 0, "ignored in version 6")))
+	requireIDs(t, "pending roots", h.ledger.ListPendingRationaleRoots(0))
 	requireEqual(t, "count of bundles", len(h.restored.ListUnsealedRationaleBundles()), 3)
 	decision := h.requireDecision(h.makeDurable(h.orderDeferred(newSpan(40, 64), id, newEndorsement(""))...), committed, 0)
 	requireEqual(t, "endorsers", decodeVoters(decision.GetVotes().GetEndorsedBy()), everyone)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"testing"
 
@@ -11,6 +12,11 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
+
+// appendStoredAcknowledgement appends that of a bundle whose author has the index peer in genesis.Log.ListPeers.
+func appendStoredAcknowledgement(encoded []byte, peer int, bundle *pb.RationaleBundle) []byte {
+	return append(binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(peer)), bundle.GetNumber()), bundle.GetEncoding().GetShardRoot()...)
+}
 
 func (h *harness) newRationaleBundle(author int, number uint64, content string) *pb.RationaleBundle {
 	root := sha256.Sum256([]byte(content))
@@ -24,7 +30,7 @@ func (h *harness) signRationaleAcknowledgements(bundle *pb.RationaleBundle, hold
 		if !isMember {
 			peer = len(h.Log.Validators)
 		}
-		acknowledged := &pb.RationaleAcknowledgements{Stored: AppendStoredAcknowledgement(nil, peer, bundle)}
+		acknowledged := &pb.RationaleAcknowledgements{Stored: appendStoredAcknowledgement(nil, peer, bundle)}
 		if validator < checkerCount {
 			acknowledged.Stored, acknowledged.Checked = nil, []*pb.RationaleBundle{bundle}
 		}
@@ -47,7 +53,7 @@ func (h *harness) signDurableRationales(bundle *pb.RationaleBundle) []*pb.Signed
 
 // The harness compares each checkpoint with that of a restored ledger.
 func TestRationaleBundleNeedsAQuorumOfHoldersAndMoreThanFCheckers(t *testing.T) {
-	h := newHarness(t, editParameters(func(p *pb.Parameters) { p.SnapshotIntervalBlocks = 1 }))
+	h := startVersion5Harness(t)
 	quorumSize, liarCount := h.Log.Committee.GetQuorumSize(), h.Log.ByzantineCount
 	first, second := h.newRationaleBundle(0, 0, "first"), h.newRationaleBundle(1, 0, "second")
 	requireEqual(t, "bundles without a quorum", h.orderRationaleBallots(h.signRationaleAcknowledgements(first, quorumSize-1, liarCount+1)), 0)
@@ -61,7 +67,7 @@ func TestRationaleBundleNeedsAQuorumOfHoldersAndMoreThanFCheckers(t *testing.T) 
 }
 
 func TestLyingCheckersCannotChangeTheHeightsOfARationaleBundle(t *testing.T) {
-	h := newHarness(t)
+	h := startVersion5Harness(t)
 	genuine, forged := h.newRationaleBundle(0, 0, "texts"), h.newRationaleBundle(0, 0, "texts")
 	forged.Heights = &pb.RationaleHeights{Signed: &pb.IndexRange{First: 7, End: 8}}
 	liarCount := h.Log.ByzantineCount
@@ -72,7 +78,7 @@ func TestLyingCheckersCannotChangeTheHeightsOfARationaleBundle(t *testing.T) {
 }
 
 func TestWithheldRationaleAcknowledgementsExpire(t *testing.T) {
-	h := newHarness(t)
+	h := startVersion5Harness(t)
 	ballots := h.signDurableRationales(h.newRationaleBundle(0, 0, "withheld"))
 	h.runFor(h.Log.Parameters.GetEvidenceTimeoutMs() + 1000)
 	requireEqual(t, "bundles", h.orderRationaleBallots(ballots), 0)
@@ -80,7 +86,7 @@ func TestWithheldRationaleAcknowledgementsExpire(t *testing.T) {
 
 func TestRationaleStateIsBounded(t *testing.T) {
 	require.SkipIfShort(t)
-	h := newHarness(t)
+	h := startVersion5Harness(t)
 	for number := range 10 {
 		invented := h.newRationaleBundle(1, 0, fmt.Sprint(number))
 		h.orderRationaleBallots(h.signRationaleAcknowledgements(invented, 1, 0))

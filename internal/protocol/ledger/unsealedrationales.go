@@ -46,8 +46,11 @@ func (s *rationaleState) appendToBucket(durable *pb.RationaleBundle) {
 	newest.data, newest.lastHeight = w.Encoded, durable.GetHeight()
 }
 
-// moveToBuckets is called at the first block of version 6.
-func (s *rationaleState) moveToBuckets() {
+// enterVersion6 drops the candidates, whose texts are still in their authors' queues.
+func (s *rationaleState) enterVersion6() {
+	for _, author := range s.authors {
+		author.lastDurable, author.candidates = nil, nil
+	}
 	s.sealedEndHeight = 0 // Snapshots of earlier versions omit it.
 	for _, durable := range s.unsealed {
 		s.appendToBucket(durable)
