@@ -42,17 +42,18 @@ const (
 //	healthy  in batches   with a late or ignored batch that no later durable one outdates, or with failed terms
 //	stalled  inline       when a finalized block makes a batch of this validator durable
 type Author struct {
-	config  Config
-	writer  *writer
-	pusher  *pusher
-	queue   *queueSender
-	cadence *Cadence
+	config Config
+	writer *writer
+	pusher *pusher
+	queue  *queueSender
 	// batches has this run's batches with votes that are neither durable nor late, oldest first.
 	batches   []*sentBatch
 	isStalled bool
 	// failedTermCount counts the terms that have ended since the latest durable batch.
 	failedTermCount int
 	hasEnteredTerm  bool
+	// proposedHeight is that of the latest proposed block. cutHeight is its value at the latest batch with votes.
+	proposedHeight, cutHeight uint64
 	// isQueueNext reserves the next ballot for the queue, which would otherwise starve under load.
 	isQueueNext    bool
 	truncatedCount uint64
@@ -72,7 +73,7 @@ type sentBatch struct {
 func NewAuthor(config Config, holder *Holder) *Author {
 	pusher := &pusher{config: config, holder: holder}
 	return &Author{
-		config: config, writer: newWriter(config), pusher: pusher, cadence: newCadence(config, 0),
+		config: config, writer: newWriter(config), pusher: pusher,
 		queue: &queueSender{config: config, pusher: pusher, textCounts: map[signing.Digest]int{}},
 	}
 }
@@ -111,7 +112,7 @@ func (a *Author) CountTruncated() uint64 { return a.truncatedCount }
 
 // HandleProposed takes each proposed block.
 func (a *Author) HandleProposed(height uint64, batch *ledger.Batch) {
-	a.cadence.HandleProposed(height)
+	a.proposedHeight = height
 	a.pusher.handleProposed(batch)
 }
 

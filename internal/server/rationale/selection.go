@@ -14,7 +14,15 @@ const (
 	// maxInlineQuotaBytes is the usage of the block quota from which no text goes inline.
 	// The remainder is for the ballots in flight and for statements.
 	maxInlineQuotaBytes = 3 << 20
+	// validatorsPerIntervalBlock is the number of validators for which the interval of batches grows by one block.
+	validatorsPerIntervalBlock = 32
 )
+
+// GetBatchInterval returns the number of blocks from one batch of a busy author to its next. All authors cut theirs
+// with the votes on the blocks whose heights are multiples of it, because a decision waits for its slowest voter.
+func GetBatchInterval(validatorCount int) uint64 {
+	return uint64(max(validatorCount/validatorsPerIntervalBlock, 1))
+}
 
 // Selection gathers the texts of one ballot.
 type Selection struct {
@@ -33,10 +41,17 @@ func (a *Author) StartSelection(isUrgent bool) Selection {
 	case a.isQueueNext:
 	case (isUrgent || a.isStalled || batchBytes < maxSectionBytes) && inlineBytes >= maxSectionBytes:
 		return Selection{author: a, isInline: true, freeBytes: inlineBytes}
-	case batchBytes >= maxSectionBytes && a.cadence.IsDue():
+	case batchBytes >= maxSectionBytes && a.isCutDue():
 		return Selection{author: a, freeBytes: batchBytes}
 	}
 	return Selection{author: a}
+}
+
+// isCutDue also holds for the first batch of an interval, so a light load never waits.
+func (a *Author) isCutDue() bool {
+	interval := GetBatchInterval(a.config.Log.Committee.GetSize())
+	return a.proposedHeight%interval == 0 || a.proposedHeight/interval != a.cutHeight/interval ||
+		!a.config.HasUnfinalizedContent()
 }
 
 // getBatchCapacity returns the bytes of ciphertext that the ledger would admit in a further batch.
@@ -102,8 +117,7 @@ func (s *Selection) FinishBallot(body *pb.Ballot, sequence uint64) {
 		for _, section := range s.sections {
 			section.batchCount++
 		}
-		body.RationaleBatch = batch.Encode()
-		a.cadence.RecordCut()
+		body.RationaleBatch, a.cutHeight = batch.Encode(), a.proposedHeight
 		a.batches = append(a.batches, &sentBatch{
 			root: batch.ShardRoot, packedSize: int64(batch.PackedSize), sections: s.sections,
 			sequence: sequence, sentAt: a.config.GetElapsed(),

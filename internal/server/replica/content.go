@@ -28,12 +28,10 @@ type ballotContent struct {
 
 func (c *ballotContent) HasUnsent(allowsAttempts bool) bool {
 	return c.voter.HasUnsent() || c.actions.HasUnsent() || c.claims.HasUnsent() ||
-		c.rationales.holder.HasUnsent() || c.rationales.author.HasUnsent() || c.HasUnsentAttempts() && allowsAttempts
+		c.rationales.holder.HasUnsent() || c.rationales.author.HasUnsent() || c.ingress.HasUnsent() && allowsAttempts
 }
 
-func (c *ballotContent) HasUnsentAttempts() bool {
-	return c.ingress.HasUnsent() && c.rationales.attemptCadence.IsDue()
-}
+func (c *ballotContent) HasUnsentAttempts() bool { return c.ingress.HasUnsent() }
 
 func (c *ballotContent) TakeContent(sequence uint64, maxBytes int, allowsAttempts bool) (*pb.Ballot, []ballot.Statement) {
 	c.startConfirmation(sequence)
@@ -48,12 +46,8 @@ func (c *ballotContent) TakeContent(sequence uint64, maxBytes int, allowsAttempt
 	if !allowsAttempts {
 		maxAttemptBytes = 0
 	}
-	attemptBytes := 0
-	if body.Claims = claims; c.rationales.attemptCadence.IsDue() {
-		if body.Attempts, attemptBytes = c.ingress.TakeUnsent(sequence, maxAttemptBytes); len(body.Attempts) > 0 && !c.ingress.HasUnsent() {
-			c.rationales.attemptCadence.RecordCut() // A backlog leaves with every ballot.
-		}
-	}
+	attempts, attemptBytes := c.ingress.TakeUnsent(sequence, maxAttemptBytes)
+	body.Attempts, body.Claims = attempts, claims
 	return body, c.voter.TakeStatements(body, sequence, contentBytes-attemptBytes)
 }
 

@@ -9,9 +9,8 @@ import (
 
 // rationaleParts holds the parts that make the texts of new votes durable.
 type rationaleParts struct {
-	author         *rationale.Author
-	holder         *rationale.Holder
-	attemptCadence *rationale.Cadence
+	author *rationale.Author
+	holder *rationale.Holder
 }
 
 // connectRationales needs the outbox.
@@ -22,13 +21,11 @@ func (r *Replica) connectRationales() {
 	}
 	r.rationales.holder = rationale.NewHolder(config)
 	r.rationales.author = rationale.NewAuthor(config, r.rationales.holder)
-	r.rationales.attemptCadence = rationale.NewAttemptCadence(config)
 }
 
 func (p *rationaleParts) handleProposed(block execution.ProposedBlock) {
 	p.author.HandleProposed(block.Height, block.Batch)
 	p.holder.HandleProposed(block.Height, block.Batch)
-	p.attemptCadence.HandleProposed(block.Height)
 }
 
 func (p *rationaleParts) handleFinalized(result *ledger.Result) {
