@@ -50,6 +50,8 @@ type Case struct {
 	support       []*pb.Citation
 	unmet         *UnmetObligation
 	searchSupport sync.Once
+	// retained is nil until UnloadCase.
+	retained *retainedChecks
 }
 
 type citationKey struct {
@@ -94,11 +96,18 @@ func (c *Case) LoadCase() (*Case, error) {
 	if c.LoadBundle == nil {
 		return c, nil
 	}
-	loaded, err := c.LoadBundle()
+	if c.retained != nil {
+		if lent := c.retained.takeLent(); lent != nil {
+			return lent, nil
+		}
+	}
+	evidence, err := c.LoadBundle()
 	if err != nil {
 		return nil, fmt.Errorf("load the bundle: %w", err)
 	}
-	return c.WithBundle(loaded), nil
+	loaded := c.WithBundle(evidence)
+	loaded.retained = c.retained
+	return loaded, nil
 }
 
 // IsApplicable is Policy.IsApplicable for the case's change.

@@ -111,7 +111,7 @@ func CheckCitation(c *Case, verdict pb.Verdict, citation *pb.Citation) error {
 	}
 	obligation := obligations[key.obligation-1]
 	if !c.IsApplicable(obligation) {
-		return c.checkMemoized(citationKey{item: key.item, location: key.location})
+		return c.retainResult(key, c.checkMemoized(citationKey{item: key.item, location: key.location}))
 	}
 	err := CheckItem(c, obligation, items[key.item-1])
 	if err == nil {
@@ -120,7 +120,7 @@ func CheckCitation(c *Case, verdict pb.Verdict, citation *pb.Citation) error {
 	if err != nil {
 		return fmt.Errorf("obligation %d (%s): %w", key.obligation, obligation.GetName(), err)
 	}
-	return nil
+	return c.retainResult(key, nil)
 }
 
 // CheckItem checks that item has the kind and the attestation that obligation requires. Any item passes if that does not apply.

@@ -56,6 +56,8 @@ type judgment struct {
 	// retryDelay is the backoff after the last failed call, or 0.
 	retryDelay     time.Duration
 	isJudgeStarted bool
+	// wasJudgeCalled means that a judge may still read judged, because a call with an error need not have ended.
+	wasJudgeCalled bool
 	judgeStartedAt time.Duration
 	call           load.Call
 	// judging is the argument of the judge call in progress.
@@ -92,23 +94,34 @@ func (v *Voter) startJudging(t *task) {
 	if !v.needsJudgment(t) && (!mayStartEarly || !v.earlyCalls.chargeCall(t.proposalID, t.getClient(), v.config.GetElapsed())) {
 		return
 	}
-	if v.isMemoryScarce && t.judgeStartedAt == 0 { // The request and the check then decompress the bundle again.
-		v.recycleBundle(t)
-	}
 	t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()
 	v.recordFirstCall(t)
 	t.call.Client, t.call.IsConcealed, t.call.Start = t.getClient(), isProposed, func() { v.callJudge(t) }
 	t.call.Deadline = t.judgeStartedAt + ledger.MaxDeadlineFactor*time.Duration(v.config.Log.Parameters.GetDecisionDeadlineMs())*time.Millisecond
-	v.judgeQueue.AddCall(&t.call, t.judgeStartedAt)
+	if v.judgeQueue.AddCall(&t.call, t.judgeStartedAt); !t.wasJudgeCalled && v.shouldUnloadBundle(t) {
+		t.judged = t.judged.UnloadCase(false) // The call is queued.
+		t.judged.LoadBundle = v.evidence.RecycleBundle(t.id)
+	}
 }
 
 // CountFreeSlots returns the number of further cases that the judge would start soon.
 func (v *Voter) CountFreeSlots() int { return v.judgeQueue.CountFreeSlots() }
 
+// shouldUnloadBundle reports whether the task is to hold only the compressed evidence while it awaits its judge.
+func (v *Voter) shouldUnloadBundle(t *task) bool {
+	return v.isMemoryScarce && !t.isConfirming && !t.isRemoved && t.judged.LoadBundle == nil
+}
+
 func (v *Voter) callJudge(t *task) {
-	t.judging = t.judged
+	if !t.wasJudgeCalled && v.shouldUnloadBundle(t) { // The judge builds its request from the unpacked copy.
+		t.judged = t.judged.UnloadCase(true)
+		t.judged.LoadBundle = v.evidence.DetachBundle(t.id)
+	}
+	judged := t.judged
+	t.judging, t.wasJudgeCalled = judged, true
 	v.judgeCallCount++
-	v.config.Judge(t.judged, func(judgment judge.Judgment, err error) {
+	v.config.Judge(judged, func(judgment judge.Judgment, err error) {
+		judged.DropLentBundle()
 		t.judging, t.hasFailedSinceRecovery = nil, false
 		if v.judgeQueue.FinishCall(&t.call, err, v.config.GetElapsed()); t.isRemoved {
 			v.judgeQueue.RemoveCall(&t.call)

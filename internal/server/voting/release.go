@@ -41,14 +41,9 @@ func (v *Voter) acceptResult(t *task, result callResult) {
 		v.holdResult(t, result)
 		return
 	}
-	judged := t.judged
+	judged, key := t.judged, t.rationaleKey
 	var checked judge.Judgment
 	v.checks.RunJob(func() {
-		judged, err := judged.LoadCase()
-		if err != nil {
-			checked.Vote = judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING)
-			return
-		}
 		// A repeated rationale is encrypted again, because each attempt can have another salt.
 		if digest, digestErr := signing.DecodeDigest(result.judgment.Vote.GetRationaleDigest()); result.isRepeated && digestErr == nil {
 			text, readErr := v.config.Store.GetRationale(digest)
@@ -56,8 +51,11 @@ func (v *Voter) acceptResult(t *task, result callResult) {
 				v.config.Logger.Error("a repeated vote lacks its rationale, which the disk has lost", "error", readErr)
 			}
 		}
-		if checked = judge.CheckJudgment(judged, result.judgment); checked.Rationale != "" {
-			result.rationale = rationale.Encrypt(rationale.DeriveKey(judged.Bundle), judged.ProposalID, checked.Vote.GetVerdict(), checked.Rationale)
+		var err error
+		if checked, err = judge.LoadAndCheckJudgment(judged, result.judgment); err != nil {
+			checked.Vote = judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING)
+		} else if checked.Rationale != "" {
+			result.rationale = rationale.Encrypt(key, judged.ProposalID, checked.Vote.GetVerdict(), checked.Rationale)
 		}
 	}, func() {
 		if checked.Vote != result.judgment.Vote {

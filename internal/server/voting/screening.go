@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/judge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -10,6 +11,8 @@ type screening struct {
 	isScreeningStarted, isScreened, isObjectionCheckStarted bool
 	// screenedJudgment is nil unless the case needs no judge.
 	screenedJudgment *judge.Judgment
+	// rationaleKey is set with isScreened, because the evidence may be compressed when the text arrives.
+	rationaleKey rationale.Key
 }
 
 // passesScreening reports whether the task's case is known to need the judge. It starts the screening, or casts its vote when that is due.
@@ -29,12 +32,14 @@ func (v *Voter) startScreening(t *task) {
 	t.isScreeningStarted = true
 	judged := t.judged
 	var result *judge.Judgment
+	var key rationale.Key
 	v.checks.RunJob(func() {
+		key = rationale.DeriveKey(judged.Bundle)
 		if judgment, isDecided := judge.ScreenCase(judged); isDecided {
 			result = new(judgment)
 		}
 	}, func() {
-		t.isScreened, t.screenedJudgment = true, result
+		t.isScreened, t.screenedJudgment, t.rationaleKey = true, result, key
 		v.startJudging(t)
 	})
 }
