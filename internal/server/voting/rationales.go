@@ -9,10 +9,7 @@ import (
 
 // The ledger defers a vote whose text is in a batch until that batch is durable. A decision must not depend on the batch,
 // which needs the author's own links to a quorum. So the vote is repeated with its text inline if the batch is late or
-// lost, and before the deadline that the ledger applies.
-
-// deadlineMarginMs is the time before a deadline, at most half of decision_deadline_ms, that is reserved for the ordering of a vote.
-const deadlineMarginMs = 1500
+// lost. The ledger extends a deadline for that long.
 
 // storeRationale stores the vote of result with its text, and returns the vote that gets the digest.
 func (v *Voter) storeRationale(t *task, result *callResult) *pb.Vote {
@@ -23,7 +20,6 @@ func (v *Voter) storeRationale(t *task, result *callResult) *pb.Vote {
 	}
 	if t.section, t.rationaleText = nil, ""; result.rationale != nil {
 		t.section, t.rationaleText = v.config.Author.AddText(result.rationale, vote, t.id, t.admitted.GetDraw().KeyID)
-		t.needsInlineText = v.isDecisionDue(t)
 	}
 	return vote
 }
@@ -47,17 +43,6 @@ func (v *Voter) restoreVote(t *task) bool {
 	t.needsInlineText = isDeferred && !cast.Section.AwaitsBatch()
 	v.setVote(t, cast.GetVote())
 	return true
-}
-
-// isDecisionDue reports whether a further delay of the vote could escalate the proposal of the admitted task.
-func (v *Voter) isDecisionDue(t *task) bool {
-	deadlineMs := v.config.Log.Parameters.GetDecisionDeadlineMs()
-	return v.config.Speculative.IsVoteDue(t.id, v.config.Self, min(deadlineMarginMs, deadlineMs/2))
-}
-
-// canAwaitBatch reports whether the deferred vote of the task need not be repeated yet.
-func (v *Voter) canAwaitBatch(t *task) bool {
-	return t.admitted.AwaitsRationales(v.config.Self) && t.section.AwaitsBatch() && !v.isDecisionDue(t)
 }
 
 // startSelection moves the votes that await a batch to the unsent tasks, if the next ballot takes texts.

@@ -119,7 +119,7 @@ func (v *Voter) RequeueLost() {
 			recorded.Stored = t.sent.Stored && attempt.StoredBy.Contains(self)
 			recorded.Checked = t.sent.Checked && attempt.CheckedBy.Contains(self)
 			if t.section != nil && t.sent.Vote == t.vote && attempt.IsVoteDeferred(self) && attempt.GetVerdict(self) == t.vote.GetVerdict() {
-				if awaitsBatch = v.canAwaitBatch(t); awaitsBatch {
+				if awaitsBatch = attempt.AwaitsRationales(self) && t.section.AwaitsBatch(); awaitsBatch {
 					recorded.Vote = t.sent.Vote
 				} else {
 					t.needsInlineText = true
