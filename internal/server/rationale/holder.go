@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxLoopCheckBytes is the size up to which a push is verified on the loop, where it waits behind no evidence.
-	maxLoopCheckBytes = 32 << 10
+	// maxLoopShardBytes is the size up to which the proof of a shard costs less than a job.
+	maxLoopShardBytes = 4 << 10
 	// maxAcknowledgedHeights bounds the blocks whose batches one ballot acknowledges.
 	maxAcknowledgedHeights = 16
 )
@@ -53,6 +53,8 @@ type shardExpiry struct {
 
 type announcement struct {
 	ledger.OrderedRationales
+	// shard is a copy of the element of Holder.shards, or zero.
+	shard heldShard
 	// sentSequence is the latest ballot with the acknowledgement, or 0. isCheckSent is set if that had the check.
 	sentSequence uint64
 	isCheckSent  bool
@@ -80,9 +82,11 @@ func (h *Holder) HandlePush(author int, push *pb.RationalePush) {
 	switch {
 	case err != nil:
 		finishPush()
-	case len(push.GetPacked())+len(push.GetShardData()) <= maxLoopCheckBytes:
+	case len(push.GetPacked()) == 0 && len(push.GetShardData()) <= maxLoopShardBytes:
 		shard, err = h.verifyPush(push)
 		finishPush()
+	case len(push.GetPacked())+len(push.GetShardData()) <= maxOrderingPushBytes:
+		h.config.Scheduler.RunJob(runloop.PoolOrdering, func() { shard, err = h.verifyPush(push) }, finishPush)
 	default:
 		h.config.Scheduler.RunJob(runloop.PoolVerdict, func() { shard, err = h.verifyPush(push) }, finishPush)
 	}
@@ -124,10 +128,11 @@ func (h *Holder) storeShard(shard *pb.Shard, packedSize uint64, isChecked bool) 
 	h.config.Store.AppendShard(shard)
 	root := signing.Digest(shard.GetShardRoot())
 	expiresAt := h.config.GetElapsed() + time.Duration(h.config.Log.Parameters.GetEvidenceTimeoutMs())*time.Millisecond
-	h.shards[root] = heldShard{packedSize, h.config.Syncer.GetNextSyncNumber(), isChecked || h.shards[root].isChecked, expiresAt}
-	h.expiries = append(h.expiries, shardExpiry{root, expiresAt})
+	held := heldShard{packedSize, h.config.Syncer.GetNextSyncNumber(), isChecked || h.shards[root].isChecked, expiresAt}
+	h.shards[root], h.expiries = held, append(h.expiries, shardExpiry{root, expiresAt})
 	for index := range h.announcements {
-		if h.announcements[index].ShardRoot == root {
+		if a := &h.announcements[index]; a.ShardRoot == root {
+			a.shard = held
 			h.config.Outbox.RequestBallot()
 		}
 	}
@@ -138,15 +143,19 @@ func (h *Holder) HandleProposed(height uint64, batch *ledger.Batch) {
 	h.announcements = slices.DeleteFunc(h.announcements, func(a announcement) bool { return a.Position.Height == height })
 	for offset, announced := range batch.Rationales[:min(len(batch.Rationales), ballot.MaxBlockRationaleBatches)] {
 		if announced.Err == nil {
-			h.announcements = append(h.announcements, announcement{OrderedRationales: ledger.OrderedRationales{
+			h.addAnnouncement(ledger.OrderedRationales{
 				RationaleBatch: announced.RationaleBatch, Author: announced.Author,
 				Position: ballot.Position{Height: height, Offset: uint32(offset)}, ListDigest: batch.RationalesDigest,
-			}})
+			})
 		}
 	}
 	if len(batch.Rationales) > 0 && h.HasUnsent() {
 		h.config.Outbox.RequestBallot()
 	}
+}
+
+func (h *Holder) addAnnouncement(ordered ledger.OrderedRationales) {
+	h.announcements = append(h.announcements, announcement{OrderedRationales: ordered, shard: h.shards[ordered.ShardRoot]})
 }
 
 // HandleFinalized takes the result of each finalized block.
@@ -162,7 +171,7 @@ func (h *Holder) HandleFinalized(result *ledger.Result) {
 	})
 	if !hasBlock { // A replica that lags has not handled the proposal.
 		for _, admitted := range result.Rationales.Admitted {
-			h.announcements = append(h.announcements, announcement{OrderedRationales: admitted})
+			h.addAnnouncement(admitted)
 		}
 	}
 	h.RequeueLost()
@@ -189,16 +198,16 @@ func (h *Holder) RequeueLost() {
 	}
 }
 
-// findUnsent returns the announced shard, and whether its acknowledgement or its check is yet to be sent.
-func (h *Holder) findUnsent(a *announcement) (shard heldShard, isUnsent bool) {
-	shard, isHeld := h.shards[a.ShardRoot]
-	return shard, isHeld && shard.packedSize == a.PackedSize && (a.sentSequence == 0 || shard.isChecked && !a.isCheckSent)
+// isUnsent reports whether the announced shard is held, and its acknowledgement or its check is yet to be sent.
+func (a *announcement) isUnsent() bool {
+	return a.shard.syncNumber != 0 && a.shard.packedSize == a.PackedSize &&
+		(a.sentSequence == 0 || a.shard.isChecked && !a.isCheckSent)
 }
 
 // HasUnsent reports whether a shard awaits its acknowledgement.
 func (h *Holder) HasUnsent() bool {
 	for index := range h.announcements {
-		if _, isUnsent := h.findUnsent(&h.announcements[index]); isUnsent {
+		if h.announcements[index].isUnsent() {
 			return true
 		}
 	}
@@ -211,8 +220,7 @@ func (h *Holder) TakeAcknowledgements(sequence uint64) []byte {
 	heightCount, height := 0, uint64(0)
 	for index := range h.announcements {
 		a := &h.announcements[index]
-		shard, isUnsent := h.findUnsent(a)
-		if !isUnsent || !h.config.Syncer.IsSynced(shard.syncNumber) {
+		if !a.isUnsent() || !h.config.Syncer.IsSynced(a.shard.syncNumber) {
 			continue
 		}
 		if a.Position.Height != height {
@@ -220,9 +228,9 @@ func (h *Holder) TakeAcknowledgements(sequence uint64) []byte {
 				break
 			}
 		}
-		a.sentSequence, a.isCheckSent = sequence, shard.isChecked
+		a.sentSequence, a.isCheckSent = sequence, a.shard.isChecked
 		acknowledgements = append(acknowledgements, ballot.RationaleAcknowledgement{
-			Position: a.Position, ListDigest: a.ListDigest, IsChecked: shard.isChecked,
+			Position: a.Position, ListDigest: a.ListDigest, IsChecked: a.shard.isChecked,
 		})
 	}
 	return ballot.EncodeRationaleAcknowledgements(acknowledgements)
@@ -230,7 +238,13 @@ func (h *Holder) TakeAcknowledgements(sequence uint64) []byte {
 
 // RunMaintenance forgets the shards that have expired.
 func (h *Holder) RunMaintenance() {
-	for now := h.config.GetElapsed(); len(h.expiries) > 0 && h.expiries[0].expiresAt <= now; h.expiries = h.expiries[1:] {
+	now := h.config.GetElapsed()
+	for index := range h.announcements {
+		if a := &h.announcements[index]; a.shard.expiresAt <= now {
+			a.shard = heldShard{}
+		}
+	}
+	for ; len(h.expiries) > 0 && h.expiries[0].expiresAt <= now; h.expiries = h.expiries[1:] {
 		if root := h.expiries[0].root; h.shards[root].expiresAt <= now {
 			delete(h.shards, root)
 		}

@@ -85,7 +85,7 @@ func TestHolderAcknowledgesOnceAfterThePushTheBlockAndTheSync(t *testing.T) {
 }
 
 func TestWholeBatchAddsTheCheck(t *testing.T) {
-	for _, size := range []int{500, 2 * maxLoopCheckBytes} {
+	for _, size := range []int{500, 2 * maxOrderingPushBytes} {
 		r, batch := newScriptedReplica(t), makeValidBatch(size)
 		r.proposeBatch(batch)
 		r.receivePush(batch.shardPush)
@@ -155,7 +155,9 @@ func TestHolderAcknowledgesNoShardThatTheStoreMayEvict(t *testing.T) {
 	r.receivePush(batch.shardPush)
 	r.syncStore()
 	r.now += time.Duration(getTestLog().Parameters.GetEvidenceTimeoutMs()) * time.Millisecond
+	r.proposeBatch(batch)
 	r.holder.RunMaintenance()
+	r.requireAcknowledgement(batch, "nothing")
 	r.proposeBatch(batch)
 	r.requireAcknowledgement(batch, "nothing")
 }
