@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/server/trace"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -143,13 +144,13 @@ func (a *Author) HandleFinalized(result *ledger.Result) {
 	}
 	for _, durable := range result.Rationales.Durable {
 		if durable.Author == a.config.Self {
-			a.handleDurable(durable)
+			a.handleDurable(durable, result.Checkpoint.GetHeight())
 		}
 	}
 	a.writer.pruneSections(result)
 }
 
-func (a *Author) handleDurable(durable ledger.OrderedRationales) {
+func (a *Author) handleDurable(durable ledger.OrderedRationales, height uint64) {
 	if a.isStalled {
 		a.config.Logger.Info("batches of rationales become durable again")
 	}
@@ -161,6 +162,8 @@ func (a *Author) handleDurable(durable ledger.OrderedRationales) {
 		}
 		return
 	}
+	step := trace.BatchDurableAfter1Block + trace.Step(max(height-durable.Position.Height, 1)-1)
+	a.config.RecordStepSince(min(step, trace.BatchDurableAfterMoreBlocks), a.batches[index].sentAt)
 	for _, earlier := range a.batches[:index] {
 		earlier.isOvertaken = true
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/internal/server/trace"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -54,7 +55,8 @@ type shardExpiry struct {
 type announcement struct {
 	ledger.OrderedRationales
 	// shard is a copy of the element of Holder.shards, or zero.
-	shard heldShard
+	shard  heldShard
+	seenAt time.Duration
 	// sentSequence is the latest ballot with the acknowledgement, or 0. isCheckSent is set if that had the check.
 	sentSequence uint64
 	isCheckSent  bool
@@ -132,6 +134,9 @@ func (h *Holder) storeShard(shard *pb.Shard, packedSize uint64, isChecked bool) 
 	h.shards[root], h.expiries = held, append(h.expiries, shardExpiry{root, expiresAt})
 	for index := range h.announcements {
 		if a := &h.announcements[index]; a.ShardRoot == root {
+			if a.shard.syncNumber == 0 {
+				h.config.RecordStepSince(trace.BatchLateShard, a.seenAt)
+			}
 			a.shard = held
 			h.config.Outbox.RequestBallot()
 		}
@@ -155,7 +160,9 @@ func (h *Holder) HandleProposed(height uint64, batch *ledger.Batch) {
 }
 
 func (h *Holder) addAnnouncement(ordered ledger.OrderedRationales) {
-	h.announcements = append(h.announcements, announcement{OrderedRationales: ordered, shard: h.shards[ordered.ShardRoot]})
+	h.announcements = append(h.announcements, announcement{
+		OrderedRationales: ordered, shard: h.shards[ordered.ShardRoot], seenAt: h.config.GetElapsed(),
+	})
 }
 
 // HandleFinalized takes the result of each finalized block.

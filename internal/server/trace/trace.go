@@ -27,6 +27,10 @@ const (
 	VerdictLacksBundle
 	VerdictAwaitsCheck
 	VerdictAwaitsJudge
+	BatchDurableAfter1Block
+	BatchDurableAfter2Blocks
+	BatchDurableAfterMoreBlocks
+	BatchLateShard
 	LeaderCertificate
 	LeaderRound
 	LeaderTimelyBallot
@@ -61,6 +65,7 @@ var stepNames = [stepCount]string{
 	"decision/2_blocks", "decision/3_blocks", "decision/4_blocks", "decision/5_blocks", "decision/6_blocks",
 	"decision/more_blocks",
 	"verdict/ready", "verdict/lacks_bundle", "verdict/awaits_check", "verdict/awaits_judge",
+	"rationales/1_block", "rationales/2_blocks", "rationales/more_blocks", "rationales/late_shard",
 	"leader/certificate", "leader/round", "leader/timely_ballot", "leader/late_ballot",
 	"voter/execution", "voter/log_sync", "voter/safety_sync", "voter/vote",
 	"leader/proposal", "leader/first_peers", "leader/last_peers", "leader/quorum", "leader/last_ballot",
