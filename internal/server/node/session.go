@@ -111,7 +111,8 @@ func (n *node) runSession(ctx context.Context) error {
 		Bucket: bucket, ArchiveOptions: n.config.Archive.getOptions(),
 		SafetyFile: safetyFile, WatermarkMemory: n.watermarkMemory, IsReadOnly: n.config.IsReadOnly,
 		Scheduler: loop, Network: blockstream.WrapNetwork(peerTransport), CoreCount: runtime.GOMAXPROCS(0), HasSingleCore: runtime.GOMAXPROCS(0) == 1,
-		Preverifier: preverifier, GetRoundTrip: peerTransport.GetRoundTrip, IsReceivingBulk: peerTransport.IsReceivingBulk,
+		InlinesSmallCuts: true,
+		Preverifier:      preverifier, GetRoundTrip: peerTransport.GetRoundTrip, IsReceivingBulk: peerTransport.IsReceivingBulk,
 		Fail: func(err error) {
 			loop.Stop()
 			endSession(err)

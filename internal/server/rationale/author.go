@@ -37,7 +37,7 @@ const (
 //  3. A batch is pushed once. If it is late, its votes are repeated inline, which needs only the link to the leader.
 //     Its texts join the store's queue, whose batches show when the holders are reachable again.
 //
-// States:
+// States, in both of which a smallCutLimiter can also let texts go inline:
 //
 //	State    Texts go     Ends
 //	healthy  in batches   with a late or ignored batch that no later durable one outdates, or with failed terms
@@ -58,6 +58,7 @@ type Author struct {
 	// isQueueNext reserves the next ballot for the queue, which would otherwise starve under load.
 	isQueueNext    bool
 	truncatedCount uint64
+	smallCuts      smallCutLimiter
 }
 
 type sentBatch struct {

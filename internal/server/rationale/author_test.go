@@ -218,3 +218,24 @@ func TestTextBeyondItsLimitIsTruncatedAndMarked(t *testing.T) {
 		}
 	}
 }
+
+func TestFewTextsGoInlineWithinTheShareOfTheLeadersLink(t *testing.T) {
+	r := newScriptedReplica(t)
+	r.author.config.InlinesSmallCuts, r.now = true, time.Minute
+	inlineBytes := 0
+	for body := r.buildBallot(false, r.addSection()); len(body.GetRationaleBatch()) == 0; body = r.buildBallot(false, r.addSection()) {
+		inlineBytes += len(body.GetRationaleCiphertexts())
+	}
+	if expectedBytes := leaderBytesPerSecond / (64 * 64); inlineBytes > expectedBytes || inlineBytes < expectedBytes*9/10 {
+		t.Errorf("%d bytes went inline at once, expected about %d", inlineBytes, expectedBytes)
+	}
+	r.now += time.Second
+	var sections []*Section
+	for range MaxSmallCutBytes / ciphertextHeaderBytes {
+		sections = append(sections, r.addSection())
+	}
+	r.requireCarrier(r.buildBallot(false, sections...), "batch")
+	r.requireCarrier(r.buildBallot(false, r.addSection()), "inline")
+	r.quotaBytes = maxSmallCutQuotaBytes
+	r.requireCarrier(r.buildBallot(false, r.addSection()), "batch")
+}

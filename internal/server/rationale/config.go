@@ -40,4 +40,6 @@ type Config struct {
 	Outbox Outbox
 	// HasUnfinalizedContent reports whether the leader will propose another block without an idle interval.
 	HasUnfinalizedContent func() bool
+	// InlinesSmallCuts puts the few texts of a light load into the ballot instead of a batch.
+	InlinesSmallCuts bool
 }

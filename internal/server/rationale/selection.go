@@ -95,6 +95,7 @@ func (s *Selection) AddSection(section *Section, maxBallotBytes int) (ballotByte
 }
 
 // FinishBallot sets the inline texts or the batch of the ballot with this sequence. It must follow the last AddSection.
+// It can add MaxSmallCutBytes beyond their results.
 func (s *Selection) FinishBallot(body *pb.Ballot, sequence uint64) {
 	a := s.author
 	if len(s.sections) == 0 {
@@ -104,11 +105,11 @@ func (s *Selection) FinishBallot(body *pb.Ballot, sequence uint64) {
 		a.isQueueNext = false
 		return
 	}
-	ciphertexts := make([][]byte, len(s.sections))
+	ciphertexts, size := make([][]byte, len(s.sections)), 0
 	for index, section := range s.sections {
-		ciphertexts[index] = section.record.GetCiphertext()
+		ciphertexts[index], size = section.record.GetCiphertext(), size+len(section.record.GetCiphertext())
 	}
-	if s.isInline {
+	if s.isInline || a.smallCuts.admitCut(a.config, size) {
 		if body.RationaleCiphertexts = bytes.Join(ciphertexts, nil); a.isStalled && a.config.Store.GetRationaleQueueUsage() == 0 {
 			a.queueSection(s.sections[0]) // Only a batch can end the stall.
 		}

@@ -4,13 +4,14 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
+	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/server/voting"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// fixedFieldBytes bounds the fields that every ballot has, and the announcement of a batch.
-const fixedFieldBytes = 256 + ballot.MaxRationaleBatchBytes
+// fixedFieldBytes bounds the fields that every ballot has, and the announcement of a batch or its few texts.
+const fixedFieldBytes = 256 + max(ballot.MaxRationaleBatchBytes, rationale.MaxSmallCutBytes)
 
 // ballotContent implements mempool.Content. It divides a ballot among the parts that have something to order.
 type ballotContent struct {

@@ -17,7 +17,7 @@ type rationaleParts struct {
 func (r *Replica) connectRationales() {
 	config := rationale.Config{
 		Environment: r.environment, Ledger: r.speculative, Syncer: r.syncer, Outbox: r.outbox,
-		HasUnfinalizedContent: r.HasUnfinalizedContent,
+		HasUnfinalizedContent: r.HasUnfinalizedContent, InlinesSmallCuts: r.config.InlinesSmallCuts,
 	}
 	r.rationales.holder = rationale.NewHolder(config)
 	r.rationales.author = rationale.NewAuthor(config, r.rationales.holder)

@@ -74,6 +74,8 @@ type Config struct {
 	HasSingleCore bool
 	// Preverifier, if not nil, must be new and have the committee of Log.
 	Preverifier *consensus.Preverifier
+	// InlinesSmallCuts is that of rationale.Config. Only the simulator clears it, to test batches at a light load.
+	InlinesSmallCuts bool
 	// CoreCount is GOMAXPROCS, or 0 in the simulator.
 	CoreCount int
 	// Nonce must differ on every start. It makes the replies to recovery queries fresh.
