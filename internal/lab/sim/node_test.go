@@ -155,6 +155,7 @@ func (n *node) startSession(memory *processMemory) {
 		Log: p.epoch, Self: p.self, EndEpoch: p.handleEpochProof, Signer: p, Store: store, Recovered: recovered, Scheduler: p,
 		Bucket: n.openBucket(), ArchiveOptions: n.getArchiveOptions(), Judge: p.newJudgeFunc(), Logger: n.logger, Fail: p.handleFailure,
 		SafetyFile: safetyFile, WatermarkMemory: &memory.watermark, DroppedPanels: &memory.droppedPanels, DroppedRequests: &memory.droppedRequests,
+		InlinesSmallCuts: n.seed%2 == 1, // With even seeds, the few texts of a simulation take the path of a high load.
 	}
 	if n.editConfig != nil {
 		n.editConfig(p, &config)
