@@ -274,7 +274,7 @@ var mutants = []mutant{
 	},
 	{
 		"a holder acknowledges a batch only after the sync of its shard",
-		[]patch{{"internal/server/rationale/holder.go", "!h.config.Syncer.IsSynced(shard.syncNumber)", "false"}},
+		[]patch{{"internal/server/rationale/holder.go", "!h.config.Syncer.IsSynced(a.shard.syncNumber)", "false"}},
 		simPackage, "TestEverySignedRationaleIsDurable", "before its shard was durable",
 	},
 	{

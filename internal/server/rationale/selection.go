@@ -38,7 +38,7 @@ func (a *Author) StartSelection(isUrgent bool) Selection {
 	usedBytes, _ := a.config.Outbox.GetAttemptQuota()
 	inlineBytes, batchBytes := min(ballot.MaxInlineRationaleBytes, maxInlineQuotaBytes-usedBytes), a.getBatchCapacity()
 	switch {
-	case a.isQueueNext:
+	case a.isQueueNext && a.HasUnsent():
 	case (isUrgent || a.isStalled || batchBytes < maxSectionBytes) && inlineBytes >= maxSectionBytes:
 		return Selection{author: a, isInline: true, freeBytes: inlineBytes}
 	case batchBytes >= maxSectionBytes && a.isCutDue():
