@@ -16,9 +16,13 @@ import (
 func TestUnloadedCaseGivesTheSameVoteAndIsUnpackedOnlyForNewCitations(t *testing.T) {
 	generator := require.Value(workload.NewUnsigned(1, 1_800_000_000_000))
 	for index := range uint64(30) {
-		c := require.Value(generator.BuildJudgeCase(require.Value(generator.Generate(index, workload.Options{Kind: workload.Valid}))))
+		c := require.Value(
+			generator.BuildJudgeCase(require.Value(generator.Generate(index, workload.Options{Kind: workload.Valid}))),
+		)
 		support, _ := justification.FindSupport(c)
 		supported := &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: support}
+		incomplete := &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: support[1:]}
+		rejection := &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT}
 		forged := proto.CloneOf(supported)
 		forged.Citations[0].Location = "/absent"
 		for name, test := range map[string]struct {
@@ -28,8 +32,8 @@ func TestUnloadedCaseGivesTheSameVoteAndIsUnpackedOnlyForNewCitations(t *testing
 			"supported":           {judge.Judgment{Vote: supported}, 0},
 			"delegated":           {judge.Judgment{Vote: ungroundedEndorsement.Vote, DelegatesCitations: true}, 0},
 			"forged":              {judge.Judgment{Vote: forged}, 1},
-			"incomplete":          {judge.Judgment{Vote: &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: support[1:]}}, 1},
-			"delegated rejection": {judge.Judgment{Vote: &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT}, DelegatesCitations: true}, 1},
+			"incomplete":          {judge.Judgment{Vote: incomplete}, 1},
+			"delegated rejection": {judge.Judgment{Vote: rejection, DelegatesCitations: true}, 1},
 		} {
 			unloaded, loadCount := c.WithBundle(c.Bundle).UnloadCase(true), 0
 			unloaded.LoadBundle = func() (*bundle.Bundle, error) {
@@ -40,7 +44,12 @@ func TestUnloadedCaseGivesTheSameVoteAndIsUnpackedOnlyForNewCitations(t *testing
 			if justification.CheckVote(require.Value(unloaded.LoadCase()), forged) == nil {
 				t.Fatalf("case %d: the forged endorsement passes the check", index)
 			}
-			actual, expected := require.Value(judge.LoadAndCheckJudgment(unloaded, test.judgment)), judge.CheckJudgment(c, test.judgment)
+			actual, expected := require.Value(
+				judge.LoadAndCheckJudgment(unloaded, test.judgment),
+			), judge.CheckJudgment(
+				c,
+				test.judgment,
+			)
 			if !proto.Equal(actual.Vote, expected.Vote) || loadCount != test.expectedLoadCount {
 				t.Errorf("case %d, %s: the vote is {%v} after %d loads, expected {%v} after %d",
 					index, name, actual.Vote, loadCount, expected.Vote, test.expectedLoadCount)

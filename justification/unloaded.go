@@ -81,7 +81,8 @@ func (c *Case) GetRetainedSupport() []*pb.Citation {
 // IsKnownEndorsement reports whether c is a result of UnloadCase, and earlier checks show that vote is an endorsement
 // that passes CheckVote. It reads no evidence.
 func (c *Case) IsKnownEndorsement(vote *pb.Vote) bool {
-	if c.retained == nil || vote.GetVerdict() != pb.Verdict_VERDICT_ENDORSE || checkVoteForm(vote, len(c.Policy.predicates)) != nil {
+	if c.retained == nil || vote.GetVerdict() != pb.Verdict_VERDICT_ENDORSE ||
+		checkVoteForm(vote, len(c.Policy.predicates)) != nil {
 		return false
 	}
 	c.retained.mutex.Lock()

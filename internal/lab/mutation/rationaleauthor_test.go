@@ -20,9 +20,17 @@ func init() {
 		},
 		{
 			"an unloaded case retains only the citations that have passed",
-			[]patch{{"justification/unloaded.go", "err == nil && c.retained != nil", "c.retained != nil"},
-				{"justification/check.go", "return fmt.Errorf(\"obligation %d (%s): %w\", key.obligation, obligation.GetName(), err)", "return c.retainResult(key, err)"}},
-			"./judge", "TestUnloadedCaseGivesTheSameVoteAndIsUnpackedOnlyForNewCitations", "after 0 loads",
+			[]patch{
+				{"justification/unloaded.go", "err == nil && c.retained != nil", "c.retained != nil"},
+				{
+					"justification/check.go",
+					"return fmt.Errorf(\"obligation %d (%s): %w\", key.obligation, obligation.GetName(), err)",
+					"return c.retainResult(key, err)",
+				},
+			},
+			"./judge",
+			"TestUnloadedCaseGivesTheSameVoteAndIsUnpackedOnlyForNewCitations",
+			"after 0 loads",
 		},
 	}...)
 }

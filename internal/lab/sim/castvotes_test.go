@@ -14,16 +14,19 @@ import (
 func TestRestartedAuthorRepeatsItsDeferredVoteWithoutItsJudge(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
 		callCounts := map[*node]int{}
-		s.startClusterWithConfig(committee{validatorCount: 4, byzantineCount: 1}, func(p *process, config *replica.Config) {
-			judgeCase := config.Judge
-			config.InlinesSmallCuts = false
-			config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
-				if p.requestsByID[judged.ProposalID] != nil {
-					callCounts[p.node]++
+		s.startClusterWithConfig(
+			committee{validatorCount: 4, byzantineCount: 1},
+			func(p *process, config *replica.Config) {
+				judgeCase := config.Judge
+				config.InlinesSmallCuts = false
+				config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
+					if p.requestsByID[judged.ProposalID] != nil {
+						callCounts[p.node]++
+					}
+					judgeCase(judged, done)
 				}
-				judgeCase(judged, done)
-			}
-		})
+			},
+		)
 		leaders := s.listLeaders(len(s.nodes))
 		author := leaders[2]
 		leaders[3].kill() // Each commit needs the three other votes.
@@ -34,8 +37,15 @@ func TestRestartedAuthorRepeatsItsDeferredVoteWithoutItsJudge(t *testing.T) {
 		s.runFor(time.Second)
 		author.cutPower()
 		author.start()
-		if outcome := submitted.waitForOutcome(commitDeadline); outcome != pb.Outcome_OUTCOME_COMMITTED || callCounts[author] != 1 {
-			s.failf("the outcome is %v after %d calls of the author's judge, expected a commit after 1", outcome, callCounts[author])
+		if outcome := submitted.waitForOutcome(
+			commitDeadline,
+		); outcome != pb.Outcome_OUTCOME_COMMITTED ||
+			callCounts[author] != 1 {
+			s.failf(
+				"the outcome is %v after %d calls of the author's judge, expected a commit after 1",
+				outcome,
+				callCounts[author],
+			)
 		}
 	})
 }
@@ -46,7 +56,7 @@ func TestScarceMemoryChangesNoOutcome(t *testing.T) {
 		const memoryBytes = 1 << 30
 		s.startClusterWithConfig(committee{validatorCount: 4}, func(_ *process, config *replica.Config) {
 			config.MemoryBytes, config.GetFreeMemoryBytes = memoryBytes, func() int64 { return memoryBytes / 5 }
-			config.GetJudgeConcurrency = func(string) int { return 2 } // Some calls start at once, and others are queued.
+			config.GetJudgeConcurrency = func(string) int { return 2 } // Further calls are queued.
 		})
 		applyFault(s.nodes, func(n *node) { n.judgeLatency = 100 * time.Millisecond }, nil)
 		s.runFor(time.Second)

@@ -201,7 +201,8 @@ func (a *Author) failBatch(index int, cause string) {
 // queueSection may drop the copy, because no vote counts on it.
 func (a *Author) queueSection(section *Section) {
 	if a.config.Store.GetRationaleQueueUsage() < 1 {
-		queued := storage.QueuedRationale{Height: section.record.GetHeight(), Ciphertext: section.record.GetCiphertext()}
+		record := section.record
+		queued := storage.QueuedRationale{Height: record.GetHeight(), Ciphertext: record.GetCiphertext()}
 		a.config.Store.QueueRationale(queued)
 	}
 }

@@ -30,7 +30,12 @@ func TestTimelyValidatorsCheckTheBatchAndAllOthersGetTheirShards(t *testing.T) {
 	checkerCount := 1
 	for peer, push := range r.pushes {
 		if len(push.GetPacked()) == 0 {
-			shard := &pb.Shard{ShardRoot: batch.ShardRoot[:], Index: uint32(peer), Data: push.GetShardData(), Proof: push.GetShardProof()}
+			shard := &pb.Shard{
+				ShardRoot: batch.ShardRoot[:],
+				Index:     uint32(peer),
+				Data:      push.GetShardData(),
+				Proof:     push.GetShardProof(),
+			}
 			require.NoError(t, r.holder.coder.VerifyShard(batch.BuildEncoding(), shard, peer))
 			continue
 		}
@@ -106,14 +111,19 @@ func TestLostBallotAndOvertakenBatchCauseNoStall(t *testing.T) {
 
 func TestTextsGoInlineWhenNoBatchCanHelp(t *testing.T) {
 	for cause, apply := range map[string]func(r *scriptedReplica){
-		"failed terms":    func(r *scriptedReplica) { r.author.EnterTerm(); r.author.EnterTerm() },
-		"no batch count":  func(r *scriptedReplica) { r.allowance.BatchCount = 0 },
-		"no budget":       func(r *scriptedReplica) { r.allowance.Bytes = 1 << 10 },
-		"batch in flight": func(r *scriptedReplica) { r.allowance.BatchCount = 1; r.buildBallot(false, r.addSection()) },
+		"failed terms":   func(r *scriptedReplica) { r.author.EnterTerm(); r.author.EnterTerm() },
+		"no batch count": func(r *scriptedReplica) { r.allowance.BatchCount = 0 },
+		"no budget":      func(r *scriptedReplica) { r.allowance.Bytes = 1 << 10 },
+		"batch in flight": func(r *scriptedReplica) {
+			r.allowance.BatchCount = 1
+			r.buildBallot(false, r.addSection())
+		},
 		"ignored batch": func(r *scriptedReplica) {
-			batch := require.Value(ballot.DecodeRationaleBatch(r.buildBallot(false, r.addSection()).GetRationaleBatch()))
+			body := r.buildBallot(false, r.addSection())
+			batch := require.Value(ballot.DecodeRationaleBatch(body.GetRationaleBatch()))
 			r.finalizeBlock(ledger.RationaleActivity{Ignored: []ledger.IgnoredRationales{{
-				OrderedRationales: ledger.OrderedRationales{RationaleBatch: batch, Author: testSelf}, Err: errors.ErrUnsupported,
+				OrderedRationales: ledger.OrderedRationales{RationaleBatch: batch, Author: testSelf},
+				Err:               errors.ErrUnsupported,
 			}}})
 		},
 	} {
@@ -143,7 +153,8 @@ func TestRestartedAuthorHasTheSameVotesUntilTheyCount(t *testing.T) {
 	r.answered[makeProposalID(2)] = true
 	r.finalizeBlock(ledger.RationaleActivity{})
 	cast, isFound := r.author.FindVote(makeProposalID(1))
-	if !isFound || cast.Section.SharedDigest != section.SharedDigest || cast.Section.SharedDigest == (signing.Digest{}) {
+	if !isFound || cast.Section.SharedDigest != section.SharedDigest ||
+		cast.Section.SharedDigest == (signing.Digest{}) {
 		t.Fatalf("FindVote returned %v and %t, expected the digest %v", cast, isFound, section.SharedDigest)
 	}
 	if !bytes.Equal(r.buildBallot(true, cast.Section).GetRationaleCiphertexts(), expected) {
@@ -174,7 +185,9 @@ func TestReplayOfEarlierBlocksDeletesNoVote(t *testing.T) {
 func TestQueuedTextsAreAnnouncedUntilTheyAreDurable(t *testing.T) {
 	r := newScriptedReplica(t)
 	for height := range uint64(3) {
-		r.store.QueueRationale(storage.QueuedRationale{Height: 5 + height, IsConverted: true, Ciphertext: []byte{byte(height)}})
+		r.store.QueueRationale(
+			storage.QueuedRationale{Height: 5 + height, IsConverted: true, Ciphertext: []byte{byte(height)}},
+		)
 	}
 	first := r.admitBatch(r.buildBallot(false))
 	if expected := (ballot.HeightRange{First: 5, End: 8}); first[0].Converted != expected {
@@ -208,12 +221,23 @@ func TestTextBeyondItsLimitIsTruncatedAndMarked(t *testing.T) {
 		section, stored := r.addVote(text.String())
 		prefix, isMarked := strings.CutSuffix(stored, TruncationMarker)
 		isInRange := len(stored) <= expectedBytes && len(stored) > expectedBytes-utf8.UTFMax
-		if !isMarked || !isInRange || !utf8.ValidString(stored) || !strings.HasPrefix(text.String(), prefix) || r.author.CountTruncated() != 1 {
-			t.Errorf("the text has %d bytes and isMarked = %t, expected a marked prefix of %d", len(stored), isMarked, expectedBytes)
+		if !isMarked || !isInRange || !utf8.ValidString(stored) || !strings.HasPrefix(text.String(), prefix) ||
+			r.author.CountTruncated() != 1 {
+			t.Errorf(
+				"the text has %d bytes and isMarked = %t, expected a marked prefix of %d",
+				len(stored),
+				isMarked,
+				expectedBytes,
+			)
 		}
 		inline := r.buildBallot(true, section).GetRationaleCiphertexts()
 		cast, _ := r.author.FindVote(makeProposalID(1))
-		if found := (Key{}).findText(inline, signing.Digest(cast.GetVote().GetRationaleDigest())); string(found) != stored {
+		if found := (Key{}).findText(
+			inline,
+			signing.Digest(cast.GetVote().GetRationaleDigest()),
+		); string(
+			found,
+		) != stored {
 			t.Errorf("the ballot has a text of %d bytes, expected %d", len(found), len(stored))
 		}
 	}
@@ -223,10 +247,12 @@ func TestFewTextsGoInlineWithinTheShareOfTheLeadersLink(t *testing.T) {
 	r := newScriptedReplica(t)
 	r.author.config.InlinesSmallCuts, r.now = true, time.Minute
 	inlineBytes := 0
-	for body := r.buildBallot(false, r.addSection()); len(body.GetRationaleBatch()) == 0; body = r.buildBallot(false, r.addSection()) {
+	for body := (&pb.Ballot{}); len(body.GetRationaleBatch()) == 0; {
+		body = r.buildBallot(false, r.addSection())
 		inlineBytes += len(body.GetRationaleCiphertexts())
 	}
-	if expectedBytes := leaderBytesPerSecond / (64 * 64); inlineBytes > expectedBytes || inlineBytes < expectedBytes*9/10 {
+	if expectedBytes := leaderBytesPerSecond / (64 * 64); inlineBytes > expectedBytes ||
+		inlineBytes < expectedBytes*9/10 {
 		t.Errorf("%d bytes went inline at once, expected about %d", inlineBytes, expectedBytes)
 	}
 	r.now += time.Second

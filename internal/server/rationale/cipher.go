@@ -1,9 +1,9 @@
 // Package rationale makes the free text behind votes durable before those votes count.
 //
 // A validator encrypts each text with a key that only the proposal's evidence yields, so the redaction of that evidence
-// also ends access to the text. Its Author erasure-codes the texts of a ballot as one batch, and each validator's Holder
-// stores a shard and acknowledges it to the ledger. Packages evidence and archive treat a durable batch, or bundle, like
-// evidence. A Finder reads a text back. docs/internals/rationales.md has the formats and the limits.
+// also ends access to the text. Its Author erasure-codes the texts of a ballot as one batch, and each validator's
+// Holder stores a shard and acknowledges it to the ledger. Packages evidence and archive treat a durable batch, or
+// bundle, like evidence. A Finder reads a text back. docs/internals/rationales.md has the formats and the limits.
 package rationale
 
 import (

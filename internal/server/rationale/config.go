@@ -10,7 +10,8 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// Ledger is the speculative ledger.Ledger, which documents the methods. It is at the finalized block in HandleFinalized.
+// Ledger is the speculative ledger.Ledger, which documents the methods.
+// It is at the finalized block in HandleFinalized.
 type Ledger interface {
 	GetCheckpoint() *pb.Checkpoint
 	FindPendingRationales(ballot.Position) *ledger.PendingRationales

@@ -54,20 +54,34 @@ type scriptedReplica struct {
 
 func newScriptedReplica(t testing.TB) *scriptedReplica {
 	r := &scriptedReplica{
-		t: t, files: vfs.NewCrashableMem(), pushes: map[int]*pb.RationalePush{}, answered: map[signing.Digest]bool{},
-		allowance: ledger.RationaleAllowance{BatchCount: ledger.MaxPendingRationaleBatches, Bytes: 16 << 20}, height: 10,
+		t:        t,
+		files:    vfs.NewCrashableMem(),
+		pushes:   map[int]*pb.RationalePush{},
+		answered: map[signing.Digest]bool{},
+		allowance: ledger.RationaleAllowance{
+			BatchCount: ledger.MaxPendingRationaleBatches,
+			Bytes:      16 << 20,
+		},
+		height: 10,
 	}
 	r.startProcess()
 	return r
 }
 
 func (r *scriptedReplica) startProcess() {
-	store, _, err := storage.Open(storage.Options{FS: r.files, Directory: "/data", HotBytes: 1 << 30, OpenIndex: storage.OpenMemoryIndex})
+	store, _, err := storage.Open(
+		storage.Options{FS: r.files, Directory: "/data", HotBytes: 1 << 30, OpenIndex: storage.OpenMemoryIndex},
+	)
 	require.NoError(r.t, err)
 	r.t.Cleanup(func() { _ = store.Close() })
 	config := Config{
 		Environment: &environment.Environment{
-			Log: getTestLog(), Self: testSelf, Store: store, Scheduler: r, Network: r, Logger: slog.New(slog.DiscardHandler),
+			Log:       getTestLog(),
+			Self:      testSelf,
+			Store:     store,
+			Scheduler: r,
+			Network:   r,
+			Logger:    slog.New(slog.DiscardHandler),
 		},
 		Ledger: r, Syncer: r, Outbox: r, HasUnfinalizedContent: func() bool { return true },
 	}
@@ -164,7 +178,12 @@ func makeProposalID(number int) signing.Digest {
 func (r *scriptedReplica) addVote(text string) (*Section, string) {
 	r.voteCount++
 	proposalID, vote := makeProposalID(r.voteCount), &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE}
-	return r.author.AddText(Encrypt(Key{}, proposalID, vote.GetVerdict(), text), vote, signing.Digest{}, signing.Digest{})
+	return r.author.AddText(
+		Encrypt(Key{}, proposalID, vote.GetVerdict(), text),
+		vote,
+		signing.Digest{},
+		signing.Digest{},
+	)
 }
 
 // addSection returns the section of one further vote.
@@ -190,9 +209,8 @@ func (r *scriptedReplica) buildBallot(isUrgent bool, sections ...*Section) *pb.B
 // requireCarrier takes "batch", "inline" or "nothing".
 func (r *scriptedReplica) requireCarrier(body *pb.Ballot, expected string) {
 	r.t.Helper()
-	actual := map[[2]bool]string{{true, false}: "batch", {false, true}: "inline", {}: "nothing", {true, true}: "both"}[[2]bool{
-		len(body.GetRationaleBatch()) > 0, len(body.GetRationaleCiphertexts()) > 0,
-	}]
+	names := map[[2]bool]string{{true, false}: "batch", {false, true}: "inline", {}: "nothing", {true, true}: "both"}
+	actual := names[[2]bool{len(body.GetRationaleBatch()) > 0, len(body.GetRationaleCiphertexts()) > 0}]
 	if hasPushes := len(r.pushes) > 0; actual != expected || hasPushes != (expected == "batch") {
 		r.t.Fatalf("the ballot carries %s with %d pushes, expected %s", actual, len(r.pushes), expected)
 	}

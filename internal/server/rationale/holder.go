@@ -97,15 +97,18 @@ func (h *Holder) HandlePush(author int, push *pb.RationalePush) {
 func (h *Holder) admitPush(author int, push *pb.RationalePush) error {
 	encoding := push.GetEncoding()
 	if !ledger.IsValidRationaleEncoding(encoding) {
-		return fmt.Errorf("the encoding has a shard_root of %d bytes and the packed_size %d, expected %d and 1 to %d",
-			len(encoding.GetShardRoot()), encoding.GetPackedSize(), len(signing.Digest{}), ledger.MaxRationaleBundleBytes)
+		return fmt.Errorf(
+			"the encoding has a shard_root of %d bytes and the packed_size %d, expected %d and 1 to %d",
+			len(encoding.GetShardRoot()), encoding.GetPackedSize(),
+			len(signing.Digest{}), ledger.MaxRationaleBundleBytes,
+		)
 	}
 	size, dataSize := encoding.GetPackedSize(), len(push.GetPacked())+len(push.GetShardData())
 	if uint64(dataSize) > size {
 		return fmt.Errorf("the push has %d bytes, expected at most the packed_size %d", dataSize, size)
 	}
 	if !h.quotas[author].chargePush(size, h.config.GetElapsed()) {
-		return fmt.Errorf("the packed_size %d exceeds the quota of %d bytes that are not durable", size, maxPushQuotaBytes)
+		return fmt.Errorf("the packed_size %d exceeds the quota of %d bytes in flight", size, maxPushQuotaBytes)
 	}
 	return nil
 }
@@ -115,7 +118,10 @@ func (h *Holder) verifyPush(push *pb.RationalePush) (*pb.Shard, error) {
 	encoding, packed, self := push.GetEncoding(), push.GetPacked(), h.config.Self
 	if len(packed) == 0 {
 		shard := &pb.Shard{
-			ShardRoot: encoding.GetShardRoot(), Index: uint32(self), Data: push.GetShardData(), Proof: push.GetShardProof(),
+			ShardRoot: encoding.GetShardRoot(),
+			Index:     uint32(self),
+			Data:      push.GetShardData(),
+			Proof:     push.GetShardProof(),
 		}
 		return shard, h.coder.VerifyShard(encoding, shard, self)
 	}
@@ -145,7 +151,8 @@ func (h *Holder) storeShard(shard *pb.Shard, packedSize uint64, isChecked bool) 
 
 // HandleProposed takes the announcements of a block, which replace those of any other block at its height.
 func (h *Holder) HandleProposed(height uint64, batch *ledger.Batch) {
-	h.announcements = slices.DeleteFunc(h.announcements, func(a announcement) bool { return a.Position.Height == height })
+	isReplaced := func(a announcement) bool { return a.Position.Height == height }
+	h.announcements = slices.DeleteFunc(h.announcements, isReplaced)
 	for offset, announced := range batch.Rationales[:min(len(batch.Rationales), ballot.MaxBlockRationaleBatches)] {
 		if announced.Err == nil {
 			h.addAnnouncement(ledger.OrderedRationales{
@@ -185,7 +192,8 @@ func (h *Holder) HandleFinalized(result *ledger.Result) {
 }
 
 func (h *Holder) findPending(a *announcement) *ledger.PendingRationales {
-	if pending := h.config.Ledger.FindPendingRationales(a.Position); pending != nil && pending.ListDigest == a.ListDigest {
+	pending := h.config.Ledger.FindPendingRationales(a.Position)
+	if pending != nil && pending.ListDigest == a.ListDigest {
 		return pending
 	}
 	return nil
@@ -199,7 +207,8 @@ func (h *Holder) RequeueLost() {
 		if a.sentSequence == 0 || !h.config.Outbox.IsSettled(a.sentSequence) {
 			continue
 		}
-		if p := h.findPending(a); p == nil || !p.StoredBy.Contains(self) || a.isCheckSent && !p.CheckedBy.Contains(self) {
+		p := h.findPending(a)
+		if p == nil || !p.StoredBy.Contains(self) || a.isCheckSent && !p.CheckedBy.Contains(self) {
 			a.sentSequence, a.isCheckSent = 0, false
 		}
 	}

@@ -27,7 +27,11 @@ func makeTestBatch(packed []byte) testBatch {
 			RationaleBatch: ballot.NewRationaleBatch(encoding, nil), Author: testAuthor,
 			Position: ballot.Position{Height: 11, Offset: 1}, ListDigest: signing.Digest{9},
 		},
-		shardPush:   &pb.RationalePush{Encoding: encoding, ShardData: shards[testSelf].GetData(), ShardProof: shards[testSelf].GetProof()},
+		shardPush: &pb.RationalePush{
+			Encoding:   encoding,
+			ShardData:  shards[testSelf].GetData(),
+			ShardProof: shards[testSelf].GetProof(),
+		},
 		checkerPush: &pb.RationalePush{Encoding: encoding, Packed: packed},
 	}
 }
@@ -38,7 +42,11 @@ func makeValidBatch(size int) testBatch {
 
 func (r *scriptedReplica) proposeBatch(batch testBatch) {
 	r.holder.HandleProposed(batch.Position.Height, &ledger.Batch{
-		Rationales: []ledger.BatchRationale{{}, {RationaleBatch: batch.RationaleBatch, Author: batch.Author}}, RationalesDigest: batch.ListDigest,
+		Rationales: []ledger.BatchRationale{
+			{},
+			{RationaleBatch: batch.RationaleBatch, Author: batch.Author},
+		},
+		RationalesDigest: batch.ListDigest,
 	})
 }
 
@@ -57,7 +65,12 @@ func (r *scriptedReplica) requireAcknowledgement(batch testBatch, expected strin
 		})
 	}
 	r.sequence++
-	if actual := r.holder.TakeAcknowledgements(r.sequence); !bytes.Equal(actual, ballot.EncodeRationaleAcknowledgements(expectedList)) {
+	if actual := r.holder.TakeAcknowledgements(
+		r.sequence,
+	); !bytes.Equal(
+		actual,
+		ballot.EncodeRationaleAcknowledgements(expectedList),
+	) {
 		r.t.Fatalf("the ballot has the acknowledgements %x, expected %s", actual, expected)
 	}
 }
@@ -99,7 +112,9 @@ func TestWholeBatchAddsTheCheck(t *testing.T) {
 
 func TestHolderAcknowledgesNoInvalidOrOtherBatch(t *testing.T) {
 	for name, build := range map[string]func(testBatch) (testBatch, *pb.RationalePush){
-		"other root": func(batch testBatch) (testBatch, *pb.RationalePush) { return batch, makeValidBatch(501).shardPush },
+		"other root": func(batch testBatch) (testBatch, *pb.RationalePush) {
+			return batch, makeValidBatch(501).shardPush
+		},
 		"other size": func(batch testBatch) (testBatch, *pb.RationalePush) {
 			batch.PackedSize++
 			return batch, batch.shardPush
@@ -145,7 +160,11 @@ func TestHolderRepeatsAnAcknowledgementUntilTheLedgerHasIt(t *testing.T) {
 	r.pending[0].CheckedBy.Add(testSelf)
 	r.finalizeBlock(ledger.RationaleActivity{})
 	r.requireAcknowledgement(batch, "nothing")
-	if r.finalizeBlock(ledger.RationaleActivity{Durable: []ledger.OrderedRationales{batch.OrderedRationales}}); len(r.holder.announcements) > 0 {
+	if r.finalizeBlock(
+		ledger.RationaleActivity{Durable: []ledger.OrderedRationales{batch.OrderedRationales}},
+	); len(
+		r.holder.announcements,
+	) > 0 {
 		t.Errorf("the holder keeps %d announcements, expected 0", len(r.holder.announcements))
 	}
 }
@@ -198,7 +217,10 @@ func FuzzHolderStoresOnlyValidShards(f *testing.F) {
 		r.receivePush(push)
 		r.syncStore()
 		for root := range r.holder.shards {
-			require.NoError(t, r.holder.coder.VerifyShard(push.GetEncoding(), require.Value(r.store.GetShard(root)), testSelf))
+			require.NoError(
+				t,
+				r.holder.coder.VerifyShard(push.GetEncoding(), require.Value(r.store.GetShard(root)), testSelf),
+			)
 		}
 	})
 }

@@ -21,9 +21,9 @@ type pushQuota struct {
 
 // chargePush reports whether the quota has room for a batch of packedSize, and then charges it.
 func (q *pushQuota) chargePush(packedSize uint64, now time.Duration) bool {
-	elapsedSeconds := (now - q.refilledAt) / time.Second
-	q.usedBytes -= min(q.usedBytes, uint64(elapsedSeconds)*pushQuotaBytesPerSecond)
-	q.refilledAt += elapsedSeconds * time.Second
+	elapsed := (now - q.refilledAt).Truncate(time.Second)
+	q.usedBytes -= min(q.usedBytes, uint64(elapsed/time.Second)*pushQuotaBytesPerSecond)
+	q.refilledAt += elapsed
 	usedBytes := q.usedBytes + max(packedSize, minPushCostBytes)
 	if usedBytes <= maxPushQuotaBytes {
 		q.usedBytes = usedBytes

@@ -110,7 +110,8 @@ func (s *Selection) FinishBallot(body *pb.Ballot, sequence uint64) {
 		ciphertexts[index], size = section.record.GetCiphertext(), size+len(section.record.GetCiphertext())
 	}
 	if s.isInline || a.smallCuts.admitCut(a.config, size) {
-		if body.RationaleCiphertexts = bytes.Join(ciphertexts, nil); a.isStalled && a.config.Store.GetRationaleQueueUsage() == 0 {
+		body.RationaleCiphertexts = bytes.Join(ciphertexts, nil)
+		if a.isStalled && a.config.Store.GetRationaleQueueUsage() == 0 {
 			a.queueSection(s.sections[0]) // Only a batch can end the stall.
 		}
 	} else {

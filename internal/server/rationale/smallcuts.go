@@ -27,7 +27,8 @@ func (l *smallCutLimiter) admitCut(config Config, size int) bool {
 	cost := time.Duration(size*validatorCount*validatorCount) * time.Second / leaderBytesPerSecond
 	usedBytes, _ := config.Outbox.GetAttemptQuota()
 	emptyAt := max(l.emptyAt, now-time.Second) + cost
-	isAdmitted := config.InlinesSmallCuts && size <= MaxSmallCutBytes && usedBytes < maxSmallCutQuotaBytes && emptyAt <= now
+	isAdmitted := config.InlinesSmallCuts && size <= MaxSmallCutBytes && usedBytes < maxSmallCutQuotaBytes &&
+		emptyAt <= now
 	if isAdmitted {
 		l.emptyAt = emptyAt
 	}

@@ -36,7 +36,12 @@ func Encrypt(key Key, proposalID signing.Digest, verdict pb.Verdict, text string
 }
 
 func encryptWithin(key Key, proposalID signing.Digest, verdict pb.Verdict, text string, maxBytes int) *Encrypted {
-	e := &Encrypted{Text: truncateText(text, maxBytes), isTruncated: len(text) > maxBytes, key: key, proposalID: proposalID}
+	e := &Encrypted{
+		Text:        truncateText(text, maxBytes),
+		isTruncated: len(text) > maxBytes,
+		key:         key,
+		proposalID:  proposalID,
+	}
 	content := []byte(e.Text)
 	if e.isShared = verdict == pb.Verdict_VERDICT_ENDORSE && len(content) <= maxSharedTextBytes; e.isShared {
 		e.id = verify.HashRationaleLeaf(proposalID, content)

@@ -47,8 +47,9 @@ type CastVote struct {
 // because the leader sends every byte of a ballot to all validators.
 //
 // Invariant: a Section is appended before a ballot has one of its votes, and stays in the store until they all count or
-// their proposals have ended. The first ordered verdict is final, so a restarted validator repeats the same vote and text.
-// Only a dissent waits for the sync. If a crash loses an endorsement, the judge is called again, which cannot improve on it.
+// their proposals have ended. The first ordered verdict is final, so a restarted validator repeats the same vote and
+// text. Only a dissent waits for the sync. If a crash loses an endorsement, the judge is called again, which cannot
+// improve on it.
 type writer struct {
 	config Config
 	// sections has those in the store, oldest first. byteCount is the size of their ciphertexts and the open group's.
@@ -84,7 +85,8 @@ func (w *writer) addText(text *Encrypted, cast *pb.CastVote) *Section {
 		w.open = &Section{record: &pb.CastVotes{}}
 	}
 	section := w.open
-	section.record.Votes, section.record.Height = append(section.record.Votes, cast), w.config.Ledger.GetCheckpoint().GetHeight()
+	section.record.Votes = append(section.record.Votes, cast)
+	section.record.Height = w.config.Ledger.GetCheckpoint().GetHeight()
 	w.texts, w.openBytes, w.byteCount = append(w.texts, text), w.openBytes+size, w.byteCount+size
 	if w.byProposal[text.proposalID] = (CastVote{cast, section}); !text.isShared {
 		w.flushGroup()

@@ -40,9 +40,11 @@ func (c *ballotContent) TakeContent(sequence uint64, maxBytes int, allowsAttempt
 	if len(body.SignedAction) > governance.MaxActionBytes { // Any other content could exceed ballot.MaxBytes.
 		return body, nil
 	}
-	body.Segment, body.RationaleAcknowledgements = c.archiver.takeUnsent(sequence), c.rationales.holder.TakeAcknowledgements(sequence)
+	body.Segment = c.archiver.takeUnsent(sequence)
+	body.RationaleAcknowledgements = c.rationales.holder.TakeAcknowledgements(sequence)
 	claims, claimBytes := c.claims.TakeUnsent(sequence)
-	contentBytes := maxBytes - fixedFieldBytes - claimBytes - len(body.SignedAction) - len(body.Segment) - len(body.RationaleAcknowledgements)
+	contentBytes := maxBytes - fixedFieldBytes - claimBytes - len(body.SignedAction) - len(body.Segment) -
+		len(body.RationaleAcknowledgements)
 	maxAttemptBytes := contentBytes / 2
 	if !allowsAttempts {
 		maxAttemptBytes = 0

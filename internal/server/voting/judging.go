@@ -63,7 +63,8 @@ type judgment struct {
 	// judging is the argument of the judge call in progress.
 	judging *justification.Case
 	vote    *pb.Vote
-	// section is nil unless vote has a rationale. The store has no plain copy of a text with a shared digest, so a repeated vote takes rationaleText.
+	// section is nil unless vote has a rationale.
+	// The store has no plain copy of a text with a shared digest, so a repeated vote takes rationaleText.
 	section       *rationale.Section
 	rationaleText string
 	// needsInlineText is set once vote cannot wait for a batch.
@@ -86,7 +87,8 @@ func (v *Voter) needsJudgment(t *task) bool {
 // startJudging obtains one judgment per proposal; only a call that fails is repeated.
 // The judge is not trusted: its justification is checked before signing.
 func (v *Voter) startJudging(t *task) {
-	if v.restoreVote(t) || t.judged == nil || t.isJudgeStarted || !t.isAuthentic || !v.config.IsParticipating() || !v.passesScreening(t) || v.inheritJudgment(t) || v.repeatDissent(t) {
+	if v.restoreVote(t) || t.judged == nil || t.isJudgeStarted || !t.isAuthentic || !v.config.IsParticipating() ||
+		!v.passesScreening(t) || v.inheritJudgment(t) || v.repeatDissent(t) {
 		return
 	}
 	isProposed := t.admitted == nil && t.predictedDraw != nil && t.proposedAt.Height > v.config.Finalized.GetHeight()

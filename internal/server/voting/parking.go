@@ -44,7 +44,8 @@ func (v *Voter) parkIdleTasks(now time.Duration) {
 
 // isIdleUntil reports whether only an event can give Reconcile work on the task before until.
 func (v *Voter) isIdleUntil(t *task, until time.Duration) bool {
-	if t.admitted == nil || !t.admitted.IsAvailable() || t.sentSequence != 0 || t.isUnsent || t.isUncut || v.needsObjectionCheck(t) || len(v.listDueNotices(t, true)) > 0 {
+	if t.admitted == nil || !t.admitted.IsAvailable() || t.sentSequence != 0 || t.isUnsent || t.isUncut ||
+		v.needsObjectionCheck(t) || len(v.listDueNotices(t, true)) > 0 {
 		return false
 	}
 	hasEvidence := t.shardSyncNumber != 0 && (t.header != nil || !v.isAsked(t))

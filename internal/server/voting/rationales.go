@@ -7,9 +7,9 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// The ledger defers a vote whose text is in a batch until that batch is durable. A decision must not depend on the batch,
-// which needs the author's own links to a quorum. So the vote is repeated with its text inline if the batch is late or
-// lost. The ledger extends a deadline for that long.
+// The ledger defers a vote whose text is in a batch until that batch is durable. A decision must not depend on the
+// batch, which needs the author's own links to a quorum. So the vote is repeated with its text inline if the batch is
+// late or lost. The ledger extends a deadline for that long.
 
 // storeRationale stores the vote of result with its text, and returns the vote that gets the digest.
 func (v *Voter) storeRationale(t *task, result *callResult) *pb.Vote {

@@ -118,13 +118,15 @@ func (v *Voter) RequeueLost() {
 		if attempt := t.admitted; attempt != nil {
 			recorded.Stored = t.sent.Stored && attempt.StoredBy.Contains(self)
 			recorded.Checked = t.sent.Checked && attempt.CheckedBy.Contains(self)
-			if t.section != nil && t.sent.Vote == t.vote && attempt.IsVoteDeferred(self) && attempt.GetVerdict(self) == t.vote.GetVerdict() {
+			verdict := attempt.GetVerdict(self)
+			isDeferred := attempt.IsVoteDeferred(self) && t.sent.Vote == t.vote && verdict == t.vote.GetVerdict()
+			if isDeferred && t.section != nil {
 				if awaitsBatch = attempt.AwaitsRationales(self) && t.section.AwaitsBatch(); awaitsBatch {
 					recorded.Vote = t.sent.Vote
 				} else {
 					t.needsInlineText = true
 				}
-			} else if verdict := attempt.GetVerdict(self); isFinal(verdict) || verdict == t.sent.Vote.GetVerdict() || !attempt.NeedsVoteOf(self) {
+			} else if isFinal(verdict) || verdict == t.sent.Vote.GetVerdict() || !attempt.NeedsVoteOf(self) {
 				recorded.Vote = t.sent.Vote
 			}
 		}

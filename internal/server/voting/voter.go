@@ -32,7 +32,8 @@ type Voter struct {
 	orderedTasks []*task
 	// parked is in ascending order of until.
 	parked []parkedTask
-	// uncut lists the tasks whose votes await a ballot that takes texts. hasUrgentText is set if one has needsInlineText.
+	// uncut lists the tasks whose votes await a ballot that takes texts.
+	// hasUrgentText is set if one has needsInlineText.
 	uncut         []*task
 	hasUrgentText bool
 	// unsent lists the tasks that may have something new to state.

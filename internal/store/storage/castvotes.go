@@ -68,7 +68,8 @@ func (s *Store) DeleteCastVotes(sequence uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	queue := &s.castVotes
-	if index := slices.IndexFunc(queue.records, func(r queueRecord) bool { return r.getSequence() == sequence }); index >= 0 {
+	index := slices.IndexFunc(queue.records, func(r queueRecord) bool { return r.getSequence() == sequence })
+	if index >= 0 {
 		queue.byteCount -= uint64(len(queue.records[index].payload))
 		queue.records = slices.Delete(queue.records, index, index+1)
 	}
