@@ -26,8 +26,6 @@ func packBundle(ciphertexts [][]byte, heights *pb.RationaleHeights) []byte {
 
 func getCiphertexts(packed []byte) []byte { return packed[min(headerBytes, len(packed)):] }
 
-func getShardRoot(bundle *pb.RationaleBundle) []byte { return bundle.GetEncoding().GetShardRoot() }
-
 // newCoder returns the erasure code of the committee's evidence.
 func newCoder(log *genesis.Log) *erasure.Coder {
 	layout := genesis.NewShardLayout(log.Committee.GetSize())
