@@ -67,7 +67,7 @@ It was not measured on machines, where clients already share ingresses and a dec
 | A late batch | Inline after 2 s, and only if two blocks have followed it | Time alone would send all authors inline after each loss of the quorum, when the leader has the largest backlog |
 | The end of that state | A copy of a late text is ordered without votes, until one batch is durable | It uses the queue that converted texts need anyway, and needs no poll |
 | A late batch after which another became durable | Only its own votes go inline | One lost push should not load the leader |
-| Failed terms | Inline after two terms without a durable batch | Release 0.5 kept a clock of ordering time for this |
+| Failed terms | Inline after two terms and 2 s without a durable batch | Release 0.5 kept a clock of ordering time for this. A count of terms alone also matched the short terms of a start |
 | Near the deadline | Nothing. The ledger extends the deadline for deferred votes | The first version went inline there. It could not see two needed validators (V5-463), and would have sent a whole backlog through the leader |
 
 ### A light load

@@ -15,8 +15,9 @@ const (
 	// A batch is late after lateTimeout, provided that lateBlockCount blocks after its own could have made it durable.
 	// So neither slow rounds nor the loss of the quorum make it late.
 	lateTimeout, lateBlockCount = 2 * time.Second, 2
-	// maxFailedTermCount terms without a durable batch leave no lateTimeout within the 10 s from a heal to a commit.
-	maxFailedTermCount = 2
+	// maxFailedTermCount terms without a durable batch may leave no lateTimeout within the 10 s from a heal to a
+	// commit, unless they have taken less than maxFailedTime.
+	maxFailedTermCount, maxFailedTime = 2, 2 * time.Second
 
 	// A text may have MaxTextBytes while the ledger's budget has minFullTextAllowanceBytes, and the votes that do not
 	// count yet have less than maxFullTextBacklogBytes, so that all of them could go inline.
@@ -50,7 +51,8 @@ type Author struct {
 	// batches has this run's batches with votes that are neither durable nor late, oldest first.
 	batches   []*sentBatch
 	isStalled bool
-	// failedTermCount counts the terms that have ended since the latest durable batch.
+	// failedTermCount counts the terms that have ended since durableAt, the time of the latest durable batch.
+	durableAt       time.Duration
 	failedTermCount int
 	hasEnteredTerm  bool
 	// proposedHeight is that of the latest proposed block. cutHeight is its value at the latest batch with votes.
@@ -123,7 +125,8 @@ func (a *Author) EnterTerm() {
 	if a.hasEnteredTerm {
 		a.failedTermCount++
 	}
-	a.hasEnteredTerm, a.isStalled = true, a.isStalled || a.failedTermCount >= maxFailedTermCount
+	hasFailed := a.failedTermCount >= maxFailedTermCount && a.config.GetElapsed()-a.durableAt >= maxFailedTime
+	a.hasEnteredTerm, a.isStalled = true, a.isStalled || hasFailed
 }
 
 // HandleFinalized takes the result of each finalized block.
@@ -155,7 +158,7 @@ func (a *Author) handleDurable(durable ledger.OrderedRationales, height uint64) 
 	if a.isStalled {
 		a.config.Logger.Info("batches of rationales become durable again")
 	}
-	a.isStalled, a.failedTermCount = false, 0
+	a.isStalled, a.failedTermCount, a.durableAt = false, 0, a.config.GetElapsed()
 	index := a.findBatch(durable)
 	if index < 0 {
 		if a.queue.handleDurable(durable.ShardRoot); a.HasUnsent() {

@@ -111,7 +111,11 @@ func TestLostBallotAndOvertakenBatchCauseNoStall(t *testing.T) {
 
 func TestTextsGoInlineWhenNoBatchCanHelp(t *testing.T) {
 	for cause, apply := range map[string]func(r *scriptedReplica){
-		"failed terms":   func(r *scriptedReplica) { r.author.EnterTerm(); r.author.EnterTerm() },
+		"failed terms": func(r *scriptedReplica) {
+			r.now += maxFailedTime
+			r.author.EnterTerm()
+			r.author.EnterTerm()
+		},
 		"no batch count": func(r *scriptedReplica) { r.allowance.BatchCount = 0 },
 		"no budget":      func(r *scriptedReplica) { r.allowance.Bytes = 1 << 10 },
 		"batch in flight": func(r *scriptedReplica) {
@@ -132,6 +136,17 @@ func TestTextsGoInlineWhenNoBatchCanHelp(t *testing.T) {
 			apply(r)
 			r.requireCarrier(r.buildBallot(false, r.addSection()), "inline")
 		})
+	}
+}
+
+func TestOneTermOrShortTermsCauseNoStall(t *testing.T) {
+	for termCount, duration := range map[int]time.Duration{1: time.Hour, 5: maxFailedTime - 1} {
+		r := newScriptedReplica(t)
+		r.now += duration
+		for range termCount {
+			r.author.EnterTerm()
+		}
+		r.requireCarrier(r.buildBallot(false, r.addSection()), "batch")
 	}
 }
 
