@@ -51,14 +51,17 @@ func wrapRationalePush(push *pb.RationalePush) *pb.PeerMessage {
 	return &pb.PeerMessage{Body: &pb.PeerMessage_Rationale{Rationale: message}}
 }
 
-// newBatchForger returns a function that gives the same forgery for each recent encoding. It calls edit on each new one.
+// newBatchForger returns a function that gives the same forgery for each recent encoding.
+// It calls edit on each new one.
 func (a *Adversary) newBatchForger(edit func(*forgedBatch)) func(*pb.Encoding) *forgedBatch {
 	coder := a.newCoder()
 	forgeries, _ := simplelru.NewLRU[string, *forgedBatch](maxForgeries, nil) // It fails only for a size below 1.
 	return func(original *pb.Encoding) *forgedBatch {
 		forged, isFound := forgeries.Get(string(original.GetShardRoot()))
 		if !isFound {
-			forged = &forgedBatch{packed: append([]byte{rationaleFormatByte}, a.generateBytes(int(original.GetPackedSize()))...)}
+			forged = &forgedBatch{
+				packed: append([]byte{rationaleFormatByte}, a.generateBytes(int(original.GetPackedSize()))...),
+			}
 			forged.encoding, forged.shards = coder.Encode(forged.packed)
 			edit(forged)
 			forgeries.Add(string(original.GetShardRoot()), forged)
@@ -71,7 +74,13 @@ func (f *forgedBatch) buildPush(peer int, isChecker bool) *pb.PeerMessage {
 	if isChecker {
 		return wrapRationalePush(&pb.RationalePush{Encoding: f.encoding, Packed: f.packed})
 	}
-	return wrapRationalePush(&pb.RationalePush{Encoding: f.encoding, ShardData: f.shards[peer].GetData(), ShardProof: f.shards[peer].GetProof()})
+	return wrapRationalePush(
+		&pb.RationalePush{
+			Encoding:   f.encoding,
+			ShardData:  f.shards[peer].GetData(),
+			ShardProof: f.shards[peer].GetProof(),
+		},
+	)
 }
 
 // replaceBatch returns a copy of a ballot message that announces the forgery of its batch, or nil if it announces none.
@@ -92,7 +101,9 @@ func (a *Adversary) replaceBatch(message *pb.PeerMessage, forge func(*pb.Encodin
 }
 
 func newEquivocatedRationales(a *Adversary) strategy {
-	forge := a.newBatchForger(func(forged *forgedBatch) { forged.recipients = a.selectPeers(a.config.Log.Committee.GetSize() / 2) })
+	forge := a.newBatchForger(
+		func(forged *forgedBatch) { forged.recipients = a.selectPeers(a.config.Log.Committee.GetSize() / 2) },
+	)
 	return strategy{rewriteSent: func(peer int, lane runloop.Lane, message *pb.PeerMessage) *pb.PeerMessage {
 		if conflicting := a.replaceBatch(message, forge); conflicting != nil {
 			if a.random.IntN(2) == 0 {
@@ -100,7 +111,9 @@ func newEquivocatedRationales(a *Adversary) strategy {
 			}
 			a.config.Network.Send(peer, lane, conflicting)
 		}
-		if push := message.GetRationale().GetPush(); push != nil && forge(push.GetEncoding()).recipients.Contains(peer) {
+		if push := message.GetRationale().
+			GetPush(); push != nil &&
+			forge(push.GetEncoding()).recipients.Contains(peer) {
 			return forge(push.GetEncoding()).buildPush(peer, len(push.GetPacked()) > 0)
 		}
 		return message
@@ -115,7 +128,12 @@ func newWithheldRationales(a *Adversary) strategy {
 		if push == nil {
 			return message
 		}
-		if root, quorumSize := push.GetEncoding().GetShardRoot(), a.config.Log.Committee.GetQuorumSize(); !bytes.Equal(root, latestRoot) {
+		if root, quorumSize := push.GetEncoding().
+			GetShardRoot(),
+			a.config.Log.Committee.GetQuorumSize(); !bytes.Equal(
+			root,
+			latestRoot,
+		) {
 			latestRoot, recipients = root, a.selectPeers([]int{0, quorumSize - 2, quorumSize - 1}[a.random.IntN(3)])
 		}
 		if !recipients.Contains(peer) {
@@ -151,7 +169,8 @@ func newMiscodedRationales(a *Adversary) strategy {
 	}
 }
 
-// forgeAcknowledgements returns a handleBlock function that acknowledges and checks the batches of the selected authors.
+// forgeAcknowledgements returns a handleBlock function that acknowledges and checks the batches of the selected
+// authors.
 func (a *Adversary) forgeAcknowledgements(isSelected func(author int) bool) func(*pb.Block) {
 	return func(block *pb.Block) {
 		var acknowledgements []ballot.RationaleAcknowledgement
@@ -166,7 +185,11 @@ func (a *Adversary) forgeAcknowledgements(isSelected func(author int) bool) func
 		}
 		if len(acknowledgements) > 0 {
 			a.sendToLeader(wrapBallot(ballot.Sign(a.config.Log.Committee.Scope, a.config.Signer, &pb.Ballot{
-				Validator: uint32(a.config.Self), Sequence: a.sequence, TimestampMs: a.config.Scheduler.GetWallClockMs(),
+				Validator: uint32(
+					a.config.Self,
+				),
+				Sequence:                  a.sequence,
+				TimestampMs:               a.config.Scheduler.GetWallClockMs(),
 				RationaleAcknowledgements: ballot.EncodeRationaleAcknowledgements(acknowledgements),
 			}, nil)))
 		}
@@ -174,7 +197,10 @@ func (a *Adversary) forgeAcknowledgements(isSelected func(author int) bool) func
 }
 
 func newFalseAcknowledgements(a *Adversary) strategy {
-	return strategy{dropsReceived: isRationalePush, handleBlock: a.forgeAcknowledgements(func(int) bool { return true })}
+	return strategy{
+		dropsReceived: isRationalePush,
+		handleBlock:   a.forgeAcknowledgements(func(int) bool { return true }),
+	}
 }
 
 func newIgnoredRationales(*Adversary) strategy { return strategy{dropsReceived: isRationalePush} }

@@ -58,13 +58,19 @@ func (t signedText) isInline() bool {
 	return slices.ContainsFunc(t.queries, func(query rationale.Query) bool { return query.InlineBallot != nil })
 }
 
-// listSignedTexts reads the full certificates, as a client does. It fails if an honest verdict lacks the text that its judge gave.
+// listSignedTexts reads the full certificates, as a client does.
+// It fails if an honest verdict lacks the text that its judge gave.
 func (s *simulation) listSignedTexts(decisions ...*verify.Decision) (texts []signedText) {
 	requireNoError(s.checker.visitFullCertificates(decisions, 0, func(certificate *pb.Certificate) {
-		decision, queries := s.checker.entries[certificate.GetEntry().GetIndex()], require.Value(rationale.ListQueries(certificate))
+		decision, queries := s.checker.entries[certificate.GetEntry().GetIndex()], require.Value(
+			rationale.ListQueries(certificate),
+		)
 		for voter, record := range decision.Configuration.Validators {
 			text := signedText{decision: decision, author: s.nodes[getMemberNumber(record)]}
-			text.queries = slices.DeleteFunc(slices.Clone(queries), func(query rationale.Query) bool { return query.Voter != voter })
+			text.queries = slices.DeleteFunc(
+				slices.Clone(queries),
+				func(query rationale.Query) bool { return query.Voter != voter },
+			)
 			judged := s.checker.texts[judgedCase{text.author.validator, decision.ProposalID}]
 			hasVerdict := decision.Endorsers.Contains(voter) || decision.Rejecters.Contains(voter)
 			if len(text.queries) > 0 {
@@ -91,21 +97,35 @@ func (s *simulation) findSignedText(decision *verify.Decision, author int) signe
 func (t signedText) checkContent(content []byte) {
 	s := t.author.simulation
 	prefix, isTruncated := strings.CutSuffix(string(content), rationale.TruncationMarker)
-	isJudged := slices.ContainsFunc(s.checker.texts[judgedCase{t.author.validator, t.decision.ProposalID}], func(judged string) bool {
-		return judged == prefix || isTruncated && strings.HasPrefix(judged, prefix)
-	})
+	isJudged := slices.ContainsFunc(
+		s.checker.texts[judgedCase{t.author.validator, t.decision.ProposalID}],
+		func(judged string) bool {
+			return judged == prefix || isTruncated && strings.HasPrefix(judged, prefix)
+		},
+	)
 	if !isJudged && !strings.HasPrefix(prefix, screeningPrefix) && !t.author.isByzantine {
-		s.failf("the rationale of %v on entry %d is %.100q, which its judge never gave", t.author, t.decision.Index, content)
+		s.failf(
+			"the rationale of %v on entry %d is %.100q, which its judge never gave",
+			t.author,
+			t.decision.Index,
+			content,
+		)
 	}
 }
 
 // checkRationalesAreReadable reads the text of every vote on the decisions through a running honest node other than its
 // author. A liar's text may be absent, but its vote must not name a durable bundle that cannot be restored.
 func (s *simulation) checkRationalesAreReadable(decisions ...*verify.Decision) (contents [][]byte) {
-	decisions = slices.DeleteFunc(slices.Clone(decisions), func(decision *verify.Decision) bool { return s.isRedacted(decision.Entry) })
+	decisions = slices.DeleteFunc(
+		slices.Clone(decisions),
+		func(decision *verify.Decision) bool { return s.isRedacted(decision.Entry) },
+	)
 	textsByAuthor, remainingCount := make([][]signedText, len(s.nodes)), 0
 	for _, text := range s.listSignedTexts(decisions...) {
-		textsByAuthor[text.author.index], remainingCount = append(textsByAuthor[text.author.index], text), remainingCount+1
+		textsByAuthor[text.author.index], remainingCount = append(
+			textsByAuthor[text.author.index],
+			text,
+		), remainingCount+1
 	}
 	var readTexts func(reader *node, texts []signedText)
 	readTexts = func(reader *node, texts []signedText) {
@@ -118,9 +138,16 @@ func (s *simulation) checkRationalesAreReadable(decisions ...*verify.Decision) (
 				text.checkContent(found.Content)
 				contents = append(contents, found.Content)
 			case errors.Is(err, archive.ErrPruned) && s.isExpired(text.decision.Index):
-			case errors.Is(err, rationale.ErrNotDurable) && (text.author.isByzantine || s.isExpired(text.decision.Index)):
+			case errors.Is(err, rationale.ErrNotDurable) &&
+				(text.author.isByzantine || s.isExpired(text.decision.Index)):
 			default:
-				s.failf("the rationale of %v on entry %d is unreadable at %v: %v", text.author, text.decision.Index, reader, err)
+				s.failf(
+					"the rationale of %v on entry %d is unreadable at %v: %v",
+					text.author,
+					text.decision.Index,
+					reader,
+					err,
+				)
 			}
 			remainingCount--
 			s.runAfter(0, func() { readTexts(reader, texts[1:]) })
@@ -149,7 +176,9 @@ func (s *simulation) selectReader(author int, decision *verify.Decision) (reader
 		for offset := 1; offset < len(s.nodes); offset++ {
 			reader = s.nodes[(author+offset)%len(s.nodes)]
 			if p := reader.process; p != nil && !p.isPaused && !reader.isByzantine && reader.isInLatestCommittee() &&
-				p.epoch.GetEpoch() == s.checker.verifier.GetLatestEpoch().GetEpoch() && p.replica.GetView().GetLogSize() > decision.Index {
+				p.epoch.GetEpoch() == s.checker.verifier.GetLatestEpoch().
+					GetEpoch() &&
+				p.replica.GetView().GetLogSize() > decision.Index {
 				return nil
 			}
 		}
@@ -161,7 +190,10 @@ func (s *simulation) selectReader(author int, decision *verify.Decision) (reader
 // searchRationale runs queries to their end.
 func (n *node) searchRationale(queries ...rationale.Query) (content []byte, result error) {
 	obstacle := fmt.Errorf("a search for a rationale at %v has not ended", n)
-	n.process.replica.FindRationale(queries, func(text rationale.Text, err error) { obstacle, content, result = nil, text.Content, err })
+	n.process.replica.FindRationale(
+		queries,
+		func(text rationale.Text, err error) { obstacle, content, result = nil, text.Content, err },
+	)
 	n.runUntil(repairTimeout, 2*time.Millisecond, func() error { return obstacle })
 	return content, result
 }
@@ -198,15 +230,22 @@ func (c *checker) checkRationaleShardsAreDurable(p *process, signed *pb.SignedBa
 		return
 	}
 	store, _ := c.recoverDurableState(p)
-	for _, acknowledged := range require.Value(ballot.DecodeRationaleAcknowledgements(nil, body.GetRationaleAcknowledgements())) {
+	heights := require.Value(ballot.DecodeRationaleAcknowledgements(nil, body.GetRationaleAcknowledgements()))
+	for _, acknowledged := range heights {
 		for _, block := range c.blocksByHeight[acknowledged.Height] {
 			batch := ledger.DecodeBatch(block.GetPayload())
 			if batch.RationalesDigest != acknowledged.ListDigest {
 				continue
 			}
 			for offset, announced := range batch.Rationales[:min(len(batch.Rationales), 8*len(acknowledged.Stored))] {
-				if acknowledged.Stored[offset/8]>>(offset%8)&1 != 0 && !p.hasShard(store, p.epoch.GetEpoch(), announced.BuildEncoding()) {
-					c.failf("%v acknowledged batch %d of block %d before its shard was durable", p, offset, acknowledged.Height)
+				if acknowledged.Stored[offset/8]>>(offset%8)&1 != 0 &&
+					!p.hasShard(store, p.epoch.GetEpoch(), announced.BuildEncoding()) {
+					c.failf(
+						"%v acknowledged batch %d of block %d before its shard was durable",
+						p,
+						offset,
+						acknowledged.Height,
+					)
 				}
 			}
 		}

@@ -28,7 +28,8 @@ type batchStep struct {
 }
 
 func hasBatchOf(author int, signed *pb.SignedBallot) bool {
-	return signed != nil && int(ballot.PeekValidator(signed)) == author && len(require.Value(ballot.Decode(signed)).GetRationaleBatch()) > 0
+	return signed != nil && int(ballot.PeekValidator(signed)) == author &&
+		len(require.Value(ballot.Decode(signed)).GetRationaleBatch()) > 0
 }
 
 func isAnnouncement(author int, message *pb.PeerMessage) bool {
@@ -37,7 +38,10 @@ func isAnnouncement(author int, message *pb.PeerMessage) bool {
 
 func isProposalWithBatch(author int, message *pb.PeerMessage) bool {
 	batch := ledger.DecodeBatch(message.GetConsensus().GetProposal().GetBlock().GetPayload())
-	return slices.ContainsFunc(batch.Rationales, func(announced ledger.BatchRationale) bool { return announced.Author == author })
+	return slices.ContainsFunc(
+		batch.Rationales,
+		func(announced ledger.BatchRationale) bool { return announced.Author == author },
+	)
 }
 
 var batchSteps = []batchStep{
@@ -79,8 +83,14 @@ func TestCrashAtEachStepOfABatchLosesNoVoteAndNoText(t *testing.T) {
 						leaders := s.listLeaders(len(s.nodes))
 						leaders[6].setBehaviors(adversary.RejectAll)
 						author, options := leaders[3], requestOptions{ingress: leaders[1], hedgeDelay: time.Second}
-						applyFault(s.listOthers([]*node{author}), func(n *node) { n.judgeLatency = 400 * time.Millisecond }, nil)
-						options.Injection = &simulated.ErrorInjection{Validators: []string{s.log.Validators[leaders[5].validator].GetName()}}
+						applyFault(
+							s.listOthers([]*node{author}),
+							func(n *node) { n.judgeLatency = 400 * time.Millisecond },
+							nil,
+						)
+						options.Injection = &simulated.ErrorInjection{
+							Validators: []string{s.log.Validators[leaders[5].validator].GetName()},
+						}
 						if kind == workload.Harmful {
 							options.Options = s.buildHarmfulOptions([]*node{author, leaders[5]})
 						}
@@ -94,10 +104,14 @@ func TestCrashAtEachStepOfABatchLosesNoVoteAndNoText(t *testing.T) {
 						s.runFor(100 * time.Millisecond)
 						s.heal()
 						outcome := submitted.waitForOutcome(commitDeadline)
-						if s.checker.checkReplicas(); submitted.receipt == nil || (outcome == pb.Outcome_OUTCOME_COMMITTED) != (kind == workload.Valid) {
+						if s.checker.checkReplicas(); submitted.receipt == nil ||
+							(outcome == pb.Outcome_OUTCOME_COMMITTED) != (kind == workload.Valid) {
 							s.failf("%v has the outcome %v after %v", submitted, outcome, commitDeadline)
 						}
-						if err := leaders[2].findRationale(s.checker.entries[submitted.receipt.GetEntry().GetIndex()], author.validator); err != nil {
+						if err := leaders[2].findRationale(
+							s.checker.entries[submitted.receipt.GetEntry().GetIndex()],
+							author.validator,
+						); err != nil {
 							s.failf("the text of %v is unreadable: %v", author, err)
 						}
 					})
@@ -145,13 +159,19 @@ func TestFaultyAuthorsAndHoldersDelayNoDecision(t *testing.T) {
 				applyFault(liars, func(n *node) { n.setBehaviors(behaviors...) }, nil)
 				s.runFor(3 * time.Second) // The first terms have failed, which puts texts into ballots.
 				firstIndex := len(s.checker.entries)
-				if worst := slices.Max(s.measureLatencies(leaders[:4], 100*time.Millisecond, 3*time.Second)); worst > 500*time.Millisecond {
+				if worst := slices.Max(
+					s.measureLatencies(leaders[:4], 100*time.Millisecond, 3*time.Second),
+				); worst > 500*time.Millisecond {
 					s.failf("the slowest decision took %v, expected at most 500ms", worst)
 				}
 				s.checker.checkReplicas()
 				for _, text := range s.listSignedTexts(s.checker.entries[firstIndex:]...) {
 					if text.isInline() && !text.author.isByzantine {
-						s.failf("the text of %v on entry %d is inline, expected it in a batch", text.author, text.decision.Index)
+						s.failf(
+							"the text of %v on entry %d is inline, expected it in a batch",
+							text.author,
+							text.decision.Index,
+						)
 					}
 				}
 				s.sealEntries(len(s.checker.entries))
@@ -167,8 +187,16 @@ func TestMiscodedBatchNeverBecomesDurable(t *testing.T) {
 		s.startCluster(committee{validatorCount: 16, byzantineCount: 2, retention: longRetention})
 		leaders := s.listLeaders(len(s.nodes))
 		liars := leaders[len(leaders)-2:]
-		applyFault(liars, func(n *node) { n.setBehaviors(adversary.MiscodedRationales, adversary.FalseAcknowledgements) }, nil)
-		end := applyFault(s.listOthers(liars), func(n *node) { n.judgeLatency = 8 * time.Second }, func(n *node) { n.judgeLatency = 0 })
+		applyFault(
+			liars,
+			func(n *node) { n.setBehaviors(adversary.MiscodedRationales, adversary.FalseAcknowledgements) },
+			nil,
+		)
+		end := applyFault(
+			s.listOthers(liars),
+			func(n *node) { n.judgeLatency = 8 * time.Second },
+			func(n *node) { n.judgeLatency = 0 },
+		)
 		decision := s.decideOne()
 		end()
 		for _, liar := range liars {
@@ -191,7 +219,11 @@ func TestTextsSurviveFalseAcknowledgementsAndLostDisks(t *testing.T) {
 		s.startCluster(committee{validatorCount: 16, byzantineCount: 2, snapshotInterval: 512})
 		leaders := s.listLeaders(len(s.nodes))
 		holders, excluded, liars := leaders[:9], leaders[9:14], leaders[14:]
-		applyFault(liars, func(n *node) { n.setBehaviors(adversary.FalseAcknowledgements, adversary.WithheldShards) }, nil)
+		applyFault(
+			liars,
+			func(n *node) { n.setBehaviors(adversary.FalseAcknowledgements, adversary.WithheldShards) },
+			nil,
+		)
 		applyFault(excluded, func(n *node) {
 			n.filterMessages(func(_ int, message *pb.PeerMessage) *pb.PeerMessage {
 				if isRationalePush(message) {
@@ -244,7 +276,10 @@ func TestEpochEndsWithBatchesInFlight(t *testing.T) {
 	for name, delay := range map[string]time.Duration{"timely": 0, "late": 300 * time.Millisecond, "lost": time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
-				spares := s.startGrowingCluster(committee{validatorCount: 7, byzantineCount: 1, retention: longRetention}, 1)
+				spares := s.startGrowingCluster(
+					committee{validatorCount: 7, byzantineCount: 1, retention: longRetention},
+					1,
+				)
 				for _, n := range s.nodes[:7] {
 					p, handler := n.process, n.process.handler
 					n.filterMessages(func(sender int, message *pb.PeerMessage) *pb.PeerMessage {
@@ -269,7 +304,8 @@ func TestEpochEndsWithBatchesInFlight(t *testing.T) {
 	}
 }
 
-// The waiver lifts the lineage's minimum, so the other lineages' endorsements reach the threshold while its rejections wait.
+// The waiver lifts the lineage's minimum,
+// so the other lineages' endorsements reach the threshold while its rejections wait.
 func TestWaitingRejectionsOfAWaivedLineageForbidACommit(t *testing.T) {
 	for _, isLost := range []bool{false, true} {
 		t.Run(fmt.Sprint("lost=", isLost), func(t *testing.T) {
@@ -289,7 +325,11 @@ func TestWaitingRejectionsOfAWaivedLineageForbidACommit(t *testing.T) {
 				}
 				harmful := s.submit(requestOptions{Options: s.buildHarmfulOptions(lineage), ingress: ingress})
 				if s.runFor(time.Second); harmful.receipt != nil {
-					s.failf("%v is decided while its rejections wait: {%v}", harmful, harmful.receipt.GetEntry().GetDecision())
+					s.failf(
+						"%v is decided while its rejections wait: {%v}",
+						harmful,
+						harmful.receipt.GetEntry().GetDecision(),
+					)
 				}
 				expectedReason := pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT
 				if isLost {

@@ -15,7 +15,11 @@ func TestSlowRoundsCauseNoFurtherCopiesOfRationales(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 16, byzantineCount: byzantineCount})
 		s.runFor(time.Second)
-		applyFault(s.nodes, func(n *node) { n.drawSyncTime = func() time.Duration { return 500 * time.Millisecond } }, nil)
+		applyFault(
+			s.nodes,
+			func(n *node) { n.drawSyncTime = func() time.Duration { return 500 * time.Millisecond } },
+			nil,
+		)
 		firstHeight, copyCount, shardCount, batchCount := len(s.checker.finalizedIDs), 0, 0, 0
 		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
 			if push := message.GetRationale().GetPush(); len(push.GetPacked()) > 0 {
@@ -35,10 +39,17 @@ func TestSlowRoundsCauseNoFurtherCopiesOfRationales(t *testing.T) {
 				}
 			}
 		}
-		expectedCopyCount, expectedShardCount := 2*byzantineCount*batchCount, (len(s.nodes)-1-2*byzantineCount)*batchCount
+		expectedCopyCount := 2 * byzantineCount * batchCount
+		expectedShardCount := (len(s.nodes) - 1 - 2*byzantineCount) * batchCount
 		if batchCount < 2*len(s.nodes) || copyCount != expectedCopyCount || shardCount != expectedShardCount {
-			s.failf("%d batches took %d copies and %d shards, expected two batches per validator, %d copies and %d shards",
-				batchCount, copyCount, shardCount, expectedCopyCount, expectedShardCount)
+			s.failf(
+				"%d batches took %d copies and %d shards, expected two batches per validator, %d copies and %d shards",
+				batchCount,
+				copyCount,
+				shardCount,
+				expectedCopyCount,
+				expectedShardCount,
+			)
 		}
 		if slices.ContainsFunc(s.listSignedTexts(s.checker.entries[1:]...), signedText.isInline) {
 			s.failf("a text is inline, expected all in batches")

@@ -41,7 +41,8 @@ type Query struct {
 	VotedAtMs int64
 	// Batch is the bundle that the ballot announces, or nil.
 	Batch *pb.Encoding
-	// InlineBallot is the ballot's body as the certificate has it, if its block also has ciphertexts, and otherwise nil.
+	// InlineBallot is the ballot's body as the certificate has it, if its block also has ciphertexts,
+	// and otherwise nil.
 	InlineBallot []byte
 	// Queued is this validator's undispersed record with Digest, or nil. It is searched first.
 	Queued []byte
@@ -75,12 +76,19 @@ func (q Query) searchSections(sections []byte) Text {
 	if content := q.Key.findText(sections, q.Digest); content != nil {
 		return Text{Content: content}
 	}
-	return q.Key.findSharedText(sections, q.Digest, signing.HashProposal(q.Entry.GetDecision().GetSignedProposal().GetProposal()))
+	return q.Key.findSharedText(
+		sections,
+		q.Digest,
+		signing.HashProposal(q.Entry.GetDecision().GetSignedProposal().GetProposal()),
+	)
 }
 
 // ListQueries returns a query for each rationale that a ballot of the verified full certificate has.
 func ListQueries(certificate *pb.Certificate) (queries []Query, err error) {
-	evidence := &bundle.Bundle{Manifest: certificate.GetEvidence().GetManifest(), Contents: certificate.GetEvidence().GetContents()}
+	evidence := &bundle.Bundle{
+		Manifest: certificate.GetEvidence().GetManifest(),
+		Contents: certificate.GetEvidence().GetContents(),
+	}
 	key, needsSalt := DeriveKey(evidence), bundle.NeedsSalt(evidence.Manifest)
 	for _, proof := range certificate.GetBallots() {
 		references, listErr := verify.ListRationales(&pb.Certificate{
@@ -144,7 +152,13 @@ func NewFinder(log *genesis.Log, index Index, retrieveBundle func(*pb.RationaleB
 	retrieveEvidence func(*pb.Entry, func(*bundle.Bundle, error)),
 ) *Finder {
 	cache, _ := lru.New[string, []byte](cachedBundleCount) // It fails only if the size is not positive.
-	return &Finder{log: log, index: index, retrieveBundle: retrieveBundle, retrieveEvidence: retrieveEvidence, packedByRoot: cache}
+	return &Finder{
+		log:              log,
+		index:            index,
+		retrieveBundle:   retrieveBundle,
+		retrieveEvidence: retrieveEvidence,
+		packedByRoot:     cache,
+	}
 }
 
 // FindText passes done the verified text. The error is ErrNotDurable only if all that could have it was read.
@@ -229,7 +243,10 @@ func (s *search) searchNamedBundle(next func()) {
 		return
 	}
 	s.index.FindBundle(s.Entry, s.Batch.GetShardRoot(), func(durable *pb.RationaleBundle, err error) {
-		if s.firstErr = cmp.Or(s.firstErr, err); err != nil { // The hot windows serve a shard without the archive's index.
+		if s.firstErr = cmp.Or(
+			s.firstErr,
+			err,
+		); err != nil { // The hot windows serve a shard without the archive's index.
 			durable = &pb.RationaleBundle{Encoding: s.Batch, Epoch: s.Entry.GetEpoch(), Height: s.Entry.GetHeight()}
 		}
 		if durable == nil {

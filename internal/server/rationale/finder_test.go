@@ -25,7 +25,8 @@ var errRead = errors.New("a read failed")
 // stubIndex has one bundle per second, whose root begins with its number.
 type stubIndex struct {
 	author string
-	// textBundle has the text. The bundle with expiredRoot never became durable, and that with failingRoot is unreadable.
+	// textBundle has the text. The bundle with expiredRoot never became durable,
+	// and that with failingRoot is unreadable.
 	textBundle, expiredRoot, failingRoot uint64
 	readCount                            int
 	// hasHeights makes all bundles candidates, as before protocol version 6.
@@ -102,19 +103,43 @@ func TestSearchReadsFewBundles(t *testing.T) {
 		"an old vote near its bundle": {48, noPosition, noPosition, []Query{{}}, nil, 3},
 		"an old vote long after it":   {0, noPosition, noPosition, []Query{{}}, nil, bundleCount},
 	} {
-		index, doneCount := &stubIndex{log.Validators[0].GetName(), test.textBundle, test.expiredRoot, test.failingRoot, 0, false}, 0
+		index, doneCount := &stubIndex{
+			log.Validators[0].GetName(),
+			test.textBundle,
+			test.expiredRoot,
+			test.failingRoot,
+			0,
+			false,
+		}, 0
 		for position := range test.queries {
 			query := &test.queries[position]
-			query.Entry, query.Digest, query.VotedAtMs = &pb.Entry{Epoch: log.GetEpoch()}, sha256.Sum256([]byte(searchedText)), 50_000
+			query.Entry, query.Digest, query.VotedAtMs = &pb.Entry{
+				Epoch: log.GetEpoch(),
+			}, sha256.Sum256(
+				[]byte(searchedText),
+			), 50_000
 		}
 		index.hasHeights = test.queries[0].Batch == nil
 		NewFinder(log, index, index.retrieveBundle, nil).FindAnyText(test.queries, func(text Text, err error) {
-			if doneCount++; !errors.Is(err, test.expectedErr) || (string(text.Content) == searchedText) != (err == nil) {
-				t.Errorf("%s: the search returned %q and error %v, expected error %v", name, text.Content, err, test.expectedErr)
+			if doneCount++; !errors.Is(err, test.expectedErr) ||
+				(string(text.Content) == searchedText) != (err == nil) {
+				t.Errorf(
+					"%s: the search returned %q and error %v, expected error %v",
+					name,
+					text.Content,
+					err,
+					test.expectedErr,
+				)
 			}
 		})
 		if doneCount != 1 || index.readCount != test.expectedReadCount {
-			t.Errorf("%s: %d results after %d reads, expected 1 after %d", name, doneCount, index.readCount, test.expectedReadCount)
+			t.Errorf(
+				"%s: %d results after %d reads, expected 1 after %d",
+				name,
+				doneCount,
+				index.readCount,
+				test.expectedReadCount,
+			)
 		}
 	}
 }

@@ -118,7 +118,10 @@ func (s *HandoverSender) loadPage() {
 		if size += ciphertextHeaderBytes + len(ciphertext); size > maxPageBytes {
 			break
 		}
-		s.page = append(s.page, &pb.HandedOverRationale{Ciphertext: ciphertext, Height: queue[0].Height, IsConverted: queue[0].IsConverted})
+		s.page = append(
+			s.page,
+			&pb.HandedOverRationale{Ciphertext: ciphertext, Height: queue[0].Height, IsConverted: queue[0].IsConverted},
+		)
 	}
 	if s.page != nil {
 		digest := hashPage(s.page)
@@ -133,7 +136,8 @@ func (s *HandoverSender) sendPage(member int, rationales []*pb.HandedOverRationa
 
 // HandleReply processes the reply of a peer.
 func (s *HandoverSender) HandleReply(member int, reply *pb.RationaleHandoverReply) {
-	if member >= s.config.Log.Committee.GetSize() || s.page == nil || !bytes.Equal(reply.GetPageDigest(), s.pageDigest) {
+	if member >= s.config.Log.Committee.GetSize() || s.page == nil ||
+		!bytes.Equal(reply.GetPageDigest(), s.pageDigest) {
 		return
 	}
 	switch {
@@ -147,7 +151,8 @@ func (s *HandoverSender) HandleReply(member int, reply *pb.RationaleHandoverRepl
 	case reply.GetIsQueued():
 		s.recipients.Add(member)
 	case s.recipients.Contains(member): // It gets the page at most once per poll.
-	case s.earlierRecipients.Contains(member) || s.recipients.Union(s.earlierRecipients).Count() <= 2*s.config.Log.ByzantineCount:
+	case s.earlierRecipients.Contains(member),
+		s.recipients.Union(s.earlierRecipients).Count() <= 2*s.config.Log.ByzantineCount:
 		s.recipients.Add(member)
 		s.sendPage(member, s.page)
 	}
@@ -186,11 +191,17 @@ func NewHandoverReceiver(config HandoverConfig) *HandoverReceiver {
 
 // HandleHandover takes the message of a peer. oldLogSize is that of the ledger's OldHistory.
 // It replies only if this validator has the page or would accept it.
-func (r *HandoverReceiver) HandleHandover(peer int, handover *pb.RationaleHandover, oldLogSize uint64, isParticipating bool) {
+func (r *HandoverReceiver) HandleHandover(
+	peer int,
+	handover *pb.RationaleHandover,
+	oldLogSize uint64,
+	isParticipating bool,
+) {
 	if peer < r.config.Log.Committee.GetSize() {
 		return
 	}
-	sender, now, digest := &r.departures[peer-r.config.Log.Committee.GetSize()], r.config.Scheduler.GetElapsed(), handover.GetPageDigest()
+	sender := &r.departures[peer-r.config.Log.Committee.GetSize()]
+	now, digest := r.config.Scheduler.GetElapsed(), handover.GetPageDigest()
 	sender.heardAt, sender.isAwaited, sender.hasFinished = now, len(digest) > 0, len(digest) == 0
 	if len(digest) != len(signing.Digest{}) || !isParticipating {
 		return
@@ -220,7 +231,12 @@ func (r *HandoverReceiver) queuePage(sender *departure, handover *pb.RationaleHa
 	maxHeight := r.config.Store.GetHighestBlockHeight()
 	for _, text := range handover.GetRationales() {
 		queued := storage.QueuedRationale{
-			Height: min(text.GetHeight(), maxHeight), IsConverted: text.GetIsConverted(), Ciphertext: wrapSections(text.GetCiphertext()),
+			Height: min(
+				text.GetHeight(),
+				maxHeight,
+			),
+			IsConverted: text.GetIsConverted(),
+			Ciphertext:  wrapSections(text.GetCiphertext()),
 		}
 		if sender.lastSequence = r.config.Store.QueueRationale(queued); queued.IsConverted {
 			sender.convertedBytes += uint64(len(queued.Ciphertext))

@@ -38,7 +38,8 @@ type ShardRepairer struct {
 	activeCount int
 	// byAge has the unfinished repairs, and some finished ones after the first, in ascending order of height and dueAt.
 	byAge []*shardRepair
-	// handledHeight is the finalized height at the latest HandleFinalized, and missedHeight at the latest during a catch-up.
+	// handledHeight is the finalized height at the latest HandleFinalized,
+	// and missedHeight at the latest during a catch-up.
 	handledHeight, missedHeight uint64
 }
 
@@ -69,7 +70,10 @@ func (s *ShardRepairer) HandleFinalized(unsealed []*pb.RationaleBundle, height u
 	}
 	s.dropFinished()
 	now := s.config.GetElapsed()
-	firstNew := sort.Search(len(unsealed), func(position int) bool { return unsealed[position].GetHeight() > s.handledHeight })
+	firstNew := sort.Search(
+		len(unsealed),
+		func(position int) bool { return unsealed[position].GetHeight() > s.handledHeight },
+	)
 	if s.handledHeight = height; !isParticipating {
 		s.missedHeight = height
 	}
@@ -93,7 +97,8 @@ func (s *ShardRepairer) dropFinished() {
 
 // StartRepairs starts those whose delay has passed.
 func (s *ShardRepairer) StartRepairs() {
-	for now := s.config.GetElapsed(); len(s.queue) > 0 && s.queue[0].startAt <= now && s.activeCount < maxActiveRepairs; {
+	now := s.config.GetElapsed()
+	for len(s.queue) > 0 && s.queue[0].startAt <= now && s.activeCount < maxActiveRepairs {
 		repair := s.queue[0]
 		s.queue[0], s.queue = nil, s.queue[1:]
 		if repair.isFinished = repair.isFinished || s.hasShard(repair.bundle); !repair.isFinished {
@@ -122,5 +127,6 @@ func (s *ShardRepairer) startRepair(repair *shardRepair) {
 // durable within repairTimeout while it participated. A quorum of the current committee has just stored those, and
 // under load some push is always late.
 func (s *ShardRepairer) IsComplete() bool {
-	return len(s.byAge) == 0 || s.config.GetElapsed() < s.byAge[0].dueAt && s.byAge[0].bundle.GetHeight() > s.missedHeight
+	return len(s.byAge) == 0 ||
+		s.config.GetElapsed() < s.byAge[0].dueAt && s.byAge[0].bundle.GetHeight() > s.missedHeight
 }

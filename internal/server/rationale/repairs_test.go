@@ -45,7 +45,13 @@ func (f *repairFixture) requireStateAfter(delay time.Duration, activeCount int, 
 	f.t.Helper()
 	f.now += delay
 	if f.StartRepairs(); len(f.active) != activeCount || f.IsComplete() != isComplete {
-		f.t.Fatalf("%d repairs are active and IsComplete is %t, expected %d and %t", len(f.active), f.IsComplete(), activeCount, isComplete)
+		f.t.Fatalf(
+			"%d repairs are active and IsComplete is %t, expected %d and %t",
+			len(f.active),
+			f.IsComplete(),
+			activeCount,
+			isComplete,
+		)
 	}
 }
 

@@ -37,15 +37,24 @@ func (r *Replica) newDurableRationales() *durableRationales {
 			HasRecentShard: r.config.Store.HasRecentShard, RepairShard: r.evidence.RepairRationaleShard,
 		}),
 		conversion: rationale.NewConversionReporter(rationale.ConversionReporterConfig{
-			IsRecorded: func() bool { return r.speculative.HasConverted(r.config.Log.Validators[r.config.Self].GetName()) },
-			IsSettled:  r.outbox.IsSettled, RequestBallot: r.outbox.RequestBallot, RunAfterSync: r.syncer.RunAfterSync,
+			IsRecorded: func() bool {
+				return r.speculative.HasConverted(r.config.Log.Validators[r.config.Self].GetName())
+			},
+			IsSettled:     r.outbox.IsSettled,
+			RequestBallot: r.outbox.RequestBallot,
+			RunAfterSync:  r.syncer.RunAfterSync,
 		}),
 		handover: rationale.NewHandoverReceiver(newHandoverConfig(r.config)),
 	}
 }
 
 func (r *Replica) handleRationaleHandover(peer int, handover *pb.RationaleHandover) {
-	r.archiver.config.Rationales.handover.HandleHandover(peer, handover, r.archiver.oldHistory.LogSize, r.IsParticipating())
+	r.archiver.config.Rationales.handover.HandleHandover(
+		peer,
+		handover,
+		r.archiver.oldHistory.LogSize,
+		r.IsParticipating(),
+	)
 }
 
 func (r *Replica) hasRationaleShards() bool {
@@ -78,13 +87,16 @@ func (r *Replica) queueOldRationales(entry *pb.Entry, texts [][]byte, done func(
 
 // hasDurableRationale implements archive.Config.HasDurableRationale.
 func (r *Replica) hasDurableRationale(entry *pb.Entry, voter int, digest signing.Digest, done func(bool, error)) {
-	r.FindRationale([]rationale.Query{{Entry: entry, Voter: voter, Digest: digest, NeedsSalt: true}}, func(_ rationale.Text, err error) {
-		if errors.Is(err, rationale.ErrNotDurable) {
-			done(false, nil)
-		} else {
-			done(err == nil, err)
-		}
-	})
+	r.FindRationale(
+		[]rationale.Query{{Entry: entry, Voter: voter, Digest: digest, NeedsSalt: true}},
+		func(_ rationale.Text, err error) {
+			if errors.Is(err, rationale.ErrNotDurable) {
+				done(false, nil)
+			} else {
+				done(err == nil, err)
+			}
+		},
+	)
 }
 
 // FindRationale reads from either tier the text of the first of queries that has one, and runs done on the loop.
@@ -92,7 +104,8 @@ func (r *Replica) FindRationale(queries []rationale.Query, done func(rationale.T
 	r.archiver.config.Rationales.finder.FindAnyText(queries, done)
 }
 
-// MayHaveOldRationales reports whether a release before protocol version 4 may have stored rationales of the entry at index.
+// MayHaveOldRationales reports whether a release before protocol version 4 may have stored rationales of the entry at
+// index.
 func (r *Replica) MayHaveOldRationales(index uint64) bool {
 	return index < r.archiver.oldHistory.LogSize || !r.archiver.oldHistory.IsFinal
 }

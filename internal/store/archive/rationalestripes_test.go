@@ -33,17 +33,30 @@ type rationaleHistory struct {
 	blockCount uint64
 }
 
-func newRationaleHistory(t testing.TB, validatorCount, storeCount, packedBytes int, blockVersions []uint32) *rationaleHistory {
+func newRationaleHistory(
+	t testing.TB,
+	validatorCount, storeCount, packedBytes int,
+	blockVersions []uint32,
+) *rationaleHistory {
 	log, loop := genesistest.New(validatorCount, signingtest.Verifier{}).Log, runloop.Start()
 	t.Cleanup(loop.Stop)
 	layout, h := genesis.NewShardLayout(validatorCount), &rationaleHistory{blockCount: uint64(len(blockVersions))}
 	coder, random := require.Value(erasure.NewCoder(layout.Count, layout.DataCount)), rand.NewChaCha8([32]byte{})
 	for index := range storeCount {
-		options := storage.Options{FS: vfs.NewMem(), Directory: "data", LogID: log.ID, Validator: index, OpenIndex: storage.OpenMemoryIndex}
+		options := storage.Options{
+			FS:        vfs.NewMem(),
+			Directory: "data",
+			LogID:     log.ID,
+			Validator: index,
+			OpenIndex: storage.OpenMemoryIndex,
+		}
 		store, _, err := storage.Open(options)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = store.Close() }) // The files are in memory.
-		h.services = append(h.services, NewService(environment.Config{Log: log, Self: index, Scheduler: loop, Store: store}, nil))
+		h.services = append(
+			h.services,
+			NewService(environment.Config{Log: log, Self: index, Scheduler: loop, Store: store}, nil),
+		)
 	}
 	for offset, version := range blockVersions {
 		block := &pb.Block{Header: &pb.BlockHeader{Version: version, Epoch: log.GetEpoch(), Height: uint64(offset + 1)}}
@@ -51,7 +64,12 @@ func newRationaleHistory(t testing.TB, validatorCount, storeCount, packedBytes i
 			packed := make([]byte, packedBytes+len(h.packed)%7)
 			_, _ = random.Read(packed) // ChaCha8.Read never fails.
 			encoding, shards := coder.Encode(packed)
-			durable := &pb.RationaleBundle{Author: author.GetName(), Encoding: encoding, Epoch: log.GetEpoch(), Height: uint64(offset + 1)}
+			durable := &pb.RationaleBundle{
+				Author:   author.GetName(),
+				Encoding: encoding,
+				Epoch:    log.GetEpoch(),
+				Height:   uint64(offset + 1),
+			}
 			h.bundles, h.packed = append(h.bundles, durable), append(h.packed, packed)
 			for index, service := range h.services {
 				service.env.Store.AppendShard(shards[index])
@@ -87,25 +105,43 @@ func repeatVersion(version uint32, count int) (versions []uint32) {
 // The segment begins with blocks of version 5, whose bundles its header lists.
 func TestBundlesOfBothVersionsAreFoundByTheirRoots(t *testing.T) {
 	const validatorCount, oldBlockCount, blockCount = 4, 10, 700
-	h := newRationaleHistory(t, validatorCount, 2, 100, append(repeatVersion(5, oldBlockCount), repeatVersion(6, blockCount-oldBlockCount)...))
+	h := newRationaleHistory(
+		t,
+		validatorCount,
+		2,
+		100,
+		append(repeatVersion(5, oldBlockCount), repeatVersion(6, blockCount-oldBlockCount)...),
+	)
 	builder, firstObject := h.buildSegment(t, 0)
 	_, secondObject := h.buildSegment(t, 1)
 	if header := &builder.Header; builder.Segment.GetEndHeight() != blockCount+1 ||
 		len(header.GetRationaleBundles()) != oldBlockCount*validatorCount || len(header.GetRationaleStripes()) != 6 {
-		t.Fatalf("the segment is {%v} with %d stripes, expected all blocks and 6 stripes", builder.Segment, len(header.GetRationaleStripes()))
+		t.Fatalf(
+			"the segment is {%v} with %d stripes, expected all blocks and 6 stripes",
+			builder.Segment,
+			len(header.GetRationaleStripes()),
+		)
 	}
 	service, layout, fetchCount := h.services[0], builder.Layout, 0
 	service.SetCatalog(format.Catalog{builder.Segment})
 	restoreRun := func(run format.Run) (*format.DecodedRun, error) {
 		fetchCount++
 		end := run.Offset + layout.GetShardSize(run.Encodings[0].GetPackedSize())
-		contents, _, err := layout.DecodeRun(run.Encodings, [][]byte{firstObject[run.Offset:end:end], secondObject[run.Offset:end:end], nil, nil}, 0)
+		contents, _, err := layout.DecodeRun(
+			run.Encodings,
+			[][]byte{firstObject[run.Offset:end:end], secondObject[run.Offset:end:end], nil, nil},
+			0,
+		)
 		return &format.DecodedRun{Contents: contents}, err
 	}
 	readBundle := func(position int, firstHeight, height uint64) ([]byte, error) {
 		entry := &pb.Entry{Height: height, Decision: &pb.Decision{FirstHeight: firstHeight}}
 		return read.RunBlocking(service.readers, service.env.Store, restoreRun, func(r *read.Reader) ([]byte, error) {
-			durable, err := r.FindRationaleBundle(format.RationaleList{}, entry, h.bundles[position].GetEncoding().GetShardRoot())
+			durable, err := r.FindRationaleBundle(
+				format.RationaleList{},
+				entry,
+				h.bundles[position].GetEncoding().GetShardRoot(),
+			)
 			if durable == nil {
 				return nil, err
 			}
@@ -113,7 +149,11 @@ func TestBundlesOfBothVersionsAreFoundByTheirRoots(t *testing.T) {
 		})
 	}
 	if _, err := readBundle(len(h.bundles)-1, 1, blockCount); err != nil || fetchCount != 3 {
-		t.Errorf("the last bundle took %d fetches with error %v, expected the header, one stripe and the bundle", fetchCount, err)
+		t.Errorf(
+			"the last bundle took %d fetches with error %v, expected the header, one stripe and the bundle",
+			fetchCount,
+			err,
+		)
 	}
 	for position := 0; position < len(h.bundles); position += 13 {
 		if packed, err := readBundle(position, 1, blockCount); err != nil || !bytes.Equal(packed, h.packed[position]) {

@@ -33,11 +33,14 @@ func (r *Reader) FindInlineRationales(entry *pb.Entry, stripped []byte, endHeigh
 		for _, block := range blocks {
 			signedBallots, _ := ballot.DecodePayload(block.GetPayload()) // A malformed payload has no ballots.
 			for _, signed := range signedBallots {
-				if ballot.PeekValidator(signed) != voter || !bytes.Equal(ballot.StripCiphertexts(signed).GetBody(), stripped) {
+				if ballot.PeekValidator(signed) != voter ||
+					!bytes.Equal(ballot.StripCiphertexts(signed).GetBody(), stripped) {
 					continue
 				}
 				if body, err := ballot.Decode(signed); err == nil {
-					return InlineRationales{Sections: slices.Clone(body.GetRationaleCiphertexts())}, nil // The copy frees the block.
+					return InlineRationales{
+						Sections: slices.Clone(body.GetRationaleCiphertexts()),
+					}, nil // The copy frees the block.
 				}
 			}
 		}

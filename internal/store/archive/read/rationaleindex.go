@@ -13,7 +13,11 @@ type RationaleIndex struct {
 	RunRead func(operation func(*Reader) error, done func(error))
 }
 
-func runIndexRead[T any](i RationaleIndex, operation func(*Reader, format.RationaleList) (T, error), done func(T, error)) {
+func runIndexRead[T any](
+	i RationaleIndex,
+	operation func(*Reader, format.RationaleList) (T, error),
+	done func(T, error),
+) {
 	var result T
 	unsealed := i.GetUnsealed()
 	i.RunRead(func(r *Reader) (err error) {
@@ -30,7 +34,12 @@ func (i RationaleIndex) FindBundle(entry *pb.Entry, root []byte, done func(*pb.R
 }
 
 // FindInline passes done the result of Reader.FindInlineRationales.
-func (i RationaleIndex) FindInline(entry *pb.Entry, stripped []byte, endHeight uint64, done func(InlineRationales, error)) {
+func (i RationaleIndex) FindInline(
+	entry *pb.Entry,
+	stripped []byte,
+	endHeight uint64,
+	done func(InlineRationales, error),
+) {
 	runIndexRead(i, func(r *Reader, _ format.RationaleList) (InlineRationales, error) {
 		return r.FindInlineRationales(entry, stripped, endHeight)
 	}, done)

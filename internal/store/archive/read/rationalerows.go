@@ -15,7 +15,8 @@ const firstSearchedBlockCount = 16
 
 func mayHaveRationalesOf(heights *pb.RationaleHeights, entry *pb.Entry) bool {
 	pending := format.GetVoteHeights(entry)
-	return !pending.Intersect(format.DecodeRange(heights.GetSigned())).IsEmpty() || format.DecodeRange(heights.GetConverted()).Contains(entry.GetHeight())
+	return !pending.Intersect(format.DecodeRange(heights.GetSigned())).IsEmpty() ||
+		format.DecodeRange(heights.GetConverted()).Contains(entry.GetHeight())
 }
 
 // rationaleRows holds bundles whose rows follow each other from offset.
@@ -25,16 +26,31 @@ type rationaleRows struct {
 }
 
 // loadRationaleRows returns the header's own bundles, and then those of each stripe that isNeeded selects.
-func (r *Reader) loadRationaleRows(segment *pb.Segment, isNeeded func(*pb.RationaleStripe) bool) (rows []rationaleRows, firstErr error) {
+func (r *Reader) loadRationaleRows(
+	segment *pb.Segment,
+	isNeeded func(*pb.RationaleStripe) bool,
+) (rows []rationaleRows, firstErr error) {
 	header, err := r.LoadHeader(segment)
 	if err != nil {
 		return nil, err
 	}
 	rows = append(rows, rationaleRows{header.GetRationaleOffset(), header.GetRationaleBundles()})
-	for _, stripe := range header.GetRationaleStripes() { // The loop goes on after an error, so that stripes are fetched at once.
+	// The loop goes on after an error, so that stripes are fetched at once.
+	for _, stripe := range header.GetRationaleStripes() {
 		if isNeeded(stripe) && len(r.missing) < maxBatchStripes {
-			list, err := loadUnit(r, r.factory.Caches.rationales, format.MakeUnitRun(segment, stripe.GetBundles()), unpackInto)
-			rows, firstErr = append(rows, rationaleRows{stripe.GetShardsOffset(), list.GetBundles()}), cmp.Or(firstErr, err)
+			list, err := loadUnit(
+				r,
+				r.factory.Caches.rationales,
+				format.MakeUnitRun(segment, stripe.GetBundles()),
+				unpackInto,
+			)
+			rows, firstErr = append(
+				rows,
+				rationaleRows{stripe.GetShardsOffset(), list.GetBundles()},
+			), cmp.Or(
+				firstErr,
+				err,
+			)
 		} else if isNeeded(stripe) {
 			return nil, cmp.Or(firstErr, ErrNotFetched)
 		}
@@ -60,7 +76,10 @@ func (r *Reader) findRationaleRun(segment *pb.Segment, heights format.NumberRang
 	}
 	heights = heights.Intersect(format.NumberRange{First: segment.GetFirstHeight(), End: segment.GetEndHeight()})
 	for blockCount := uint64(firstSearchedBlockCount); !heights.IsEmpty(); blockCount *= 2 {
-		searched := format.NumberRange{First: heights.End - min(blockCount, heights.End-heights.First), End: heights.End}
+		searched := format.NumberRange{
+			First: heights.End - min(blockCount, heights.End-heights.First),
+			End:   heights.End,
+		}
 		lists, err := r.loadRationaleRows(segment, func(stripe *pb.RationaleStripe) bool {
 			return !format.DecodeRange(stripe.GetDurableHeights()).Intersect(searched).IsEmpty()
 		})
@@ -80,9 +99,14 @@ func (r *Reader) findRationaleRun(segment *pb.Segment, heights format.NumberRang
 	return format.Run{}, nil
 }
 
-// FindRationaleBundle returns a bundle with root that became durable while the proposal of a decision was pending, or nil.
+// FindRationaleBundle returns a bundle with root that became durable while the proposal of a decision was pending,
+// or nil.
 // unsealed belongs to the same ledger as the reader's catalog. It searches backward, because the last votes decide.
-func (r *Reader) FindRationaleBundle(unsealed format.RationaleList, entry *pb.Entry, root []byte) (*pb.RationaleBundle, error) {
+func (r *Reader) FindRationaleBundle(
+	unsealed format.RationaleList,
+	entry *pb.Entry,
+	root []byte,
+) (*pb.RationaleBundle, error) {
 	heights := format.GetVoteHeights(entry)
 	hot := unsealed.SelectHeights(heights.First, heights.End)
 	if position := format.FindRationaleBundle(hot, root); position >= 0 {
@@ -110,11 +134,20 @@ func (r *Reader) GetPackedRationales(durable *pb.RationaleBundle) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	row, err := r.findRationaleRun(segment, format.MakeRangeOf(durable.GetHeight()), durable.GetEncoding().GetShardRoot())
+	row, err := r.findRationaleRun(
+		segment,
+		format.MakeRangeOf(durable.GetHeight()),
+		durable.GetEncoding().GetShardRoot(),
+	)
 	if err != nil {
 		return nil, err
 	} else if len(row.Bundles) == 0 {
-		return nil, fmt.Errorf("%w: segment %d lacks %s", storage.ErrNotFound, segment.GetNumber(), format.ArchivedBundle{Rationales: durable})
+		return nil, fmt.Errorf(
+			"%w: segment %d lacks %s",
+			storage.ErrNotFound,
+			segment.GetNumber(),
+			format.ArchivedBundle{Rationales: durable},
+		)
 	}
 	decoded, err := r.LoadRun(row)
 	if err != nil {
@@ -139,8 +172,13 @@ type RationaleCandidates struct {
 	NextHeight uint64
 }
 
-// FindRationaleCandidates searches the subtrees of records in ascending order, and skips those whose heights exclude entry.
-func (r *Reader) FindRationaleCandidates(records []*pb.Segment, entry *pb.Entry, firstHeight uint64) (RationaleCandidates, error) {
+// FindRationaleCandidates searches the subtrees of records in ascending order,
+// and skips those whose heights exclude entry.
+func (r *Reader) FindRationaleCandidates(
+	records []*pb.Segment,
+	entry *pb.Entry,
+	firstHeight uint64,
+) (RationaleCandidates, error) {
 	for _, segment := range records {
 		if segment.GetEndHeight() <= firstHeight || !mayHaveRationalesOf(segment.GetSubtreeRationaleHeights(), entry) {
 			continue
@@ -149,7 +187,12 @@ func (r *Reader) FindRationaleCandidates(records []*pb.Segment, entry *pb.Entry,
 		if err != nil {
 			return RationaleCandidates{}, err
 		}
-		if page, err := r.FindRationaleCandidates(header.GetChildren(), entry, firstHeight); err != nil || page.NextHeight != 0 {
+		if page, err := r.FindRationaleCandidates(
+			header.GetChildren(),
+			entry,
+			firstHeight,
+		); err != nil ||
+			page.NextHeight != 0 {
 			return page, err
 		}
 		lists, err := r.loadRationaleRows(segment, func(stripe *pb.RationaleStripe) bool {

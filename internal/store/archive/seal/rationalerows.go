@@ -41,7 +41,8 @@ func (b *Builder) ListRationaleBundles() []*pb.RationaleBundle {
 	return b.Rationales.SelectHeights(b.Segment.FirstHeight, b.Segment.EndHeight)
 }
 
-// appendRationaleRows appends the rows of one stripe, or as many for the header's own list. It reports whether none remain.
+// appendRationaleRows appends the rows of one stripe, or as many for the header's own list.
+// It reports whether none remain.
 func (b *Builder) appendRationaleRows() (isLast bool, err error) {
 	all := b.ListRationaleBundles()
 	if b.rationaleRowCount == len(all) {
@@ -52,7 +53,8 @@ func (b *Builder) appendRationaleRows() (isLast bool, err error) {
 		candidates = all[b.rationaleRowCount:b.unstripedCount]
 	}
 	count, shardBytes := 0, uint64(0)
-	for ; count < min(len(candidates), format.MaxRationaleStripeBundles) && shardBytes < format.MaxEvidenceRunBytes; count++ {
+	candidates = candidates[:min(len(candidates), format.MaxRationaleStripeBundles)]
+	for ; count < len(candidates) && shardBytes < format.MaxEvidenceRunBytes; count++ {
 		shardBytes += b.Layout.GetShardSize(candidates[count].GetEncoding().GetPackedSize())
 	}
 	bundles, firstOffset := candidates[:count], b.rowBytes
