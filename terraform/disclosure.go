@@ -14,7 +14,8 @@ import (
 //
 // Invariant: each change and each exempt resource passes checkDisclosure before a Workspace or ListChanges returns it.
 
-// checkDisclosure returns a *disclosure.MissingLinesError unless Plan.Disclosure permits all that mappers would log.
+// checkDisclosure returns a *disclosure.MissingLinesError unless Plan.Disclosure permits all that mappers would log,
+// and ErrSensitiveValue if only a pattern permits a copy of a sensitive value.
 func checkDisclosure(mappers ...*resourceMapper) error {
 	var missing []disclosure.Line
 	for _, m := range mappers {
@@ -28,10 +29,18 @@ func checkDisclosure(mappers ...*resourceMapper) error {
 			for _, item := range items {
 				if !section.PermitsItem(item) {
 					lines = append(lines, m.describeMissingItem(address, item))
+				} else if err := m.checkItemCopies(item); err != nil {
+					return m.resource.wrapError(err)
 				}
 			}
 			if m.state == stateDeferred {
 				lines = append(lines, m.suggestPatterns(section, len(lines) > 0 || !section.HasAttribute("action"))...)
+			}
+			if len(lines) > 0 {
+				warning := m.plan.findCopyWarning(listMarkedTexts(listInstanceKeys(address), true))
+				for index := range lines {
+					lines[index].AddressWarning = warning
+				}
 			}
 			missing = append(missing, withholdCredentials(address, lines)...)
 		}
@@ -40,6 +49,51 @@ func checkDisclosure(mappers ...*resourceMapper) error {
 		return &disclosure.MissingLinesError{Lines: missing}
 	}
 	return nil
+}
+
+// schemaAttributes are those whose values are the texts of declog or of a provider's schema, except for the instance
+// keys and the member names of policies in them.
+var schemaAttributes = newNameSet(`action attributes gaps operations target.provider exempt ` +
+	digestAttribute + " " + unknownAttribute + " " + unsetAttribute)
+
+// checkItemCopies is checkCopies for the final text of an item. The mapping can compose a sensitive value from parts
+// that are no copies, such as an ARN from an account and a name.
+func (m *resourceMapper) checkItemCopies(item disclosure.Item) error {
+	if schemaAttributes[item.Attribute] || len(m.plan.sensitiveValues) == 0 {
+		return nil
+	}
+	return m.checkCopies("its member "+item.Attribute, item.Value)
+}
+
+// listFreeTexts returns the parts of item that a secret can determine, in lower case.
+func listFreeTexts(item disclosure.Item) []string {
+	texts, path := []any{item.Value}, item.Attribute
+	if schemaAttributes[item.Attribute] {
+		texts, path = listInstanceKeys(item.Value), item.Value
+	}
+	if names := strings.Split(path, "."); isValueAttribute(path) {
+		if index := slices.IndexFunc(names, func(name string) bool { return policyAttributes[name] }); index >= 0 {
+			texts = append(texts, strings.Join(slices.DeleteFunc(names[index+1:], isPolicyMember), "."))
+		}
+	}
+	return listMarkedTexts(texts, true)
+}
+
+// findCopyWarning returns why one of texts, which are in lower case, may reveal a secret, or "".
+func (p *planMapper) findCopyWarning(texts []string) string {
+	for _, value := range p.sensitiveValues {
+		if slices.ContainsFunc(texts, func(text string) bool {
+			return strings.Contains(text, value.text) && (len(value.text) >= minSensitiveBytes || value.isContainedIn(text))
+		}) {
+			return "it can contain a value of " + value.origin
+		}
+	}
+	for _, value := range p.getPossibleSecrets() {
+		if slices.ContainsFunc(texts, value.isCopiedIn) {
+			return "it contains " + value.origin + ", which can be a secret"
+		}
+	}
+	return ""
 }
 
 // deferChanges replaces the provisional changes by the items that the changes with the final values will have too,
@@ -106,22 +160,7 @@ func (m *resourceMapper) describeMissingItem(address string, item disclosure.Ite
 		line.Value, line.IsWithheld, line.Warning = "", true, "it contains a value of "+strings.Join(origins, " and ")
 		return line
 	}
-	isSchemaText := slices.Contains([]string{"action", "attributes", "gaps", "operations", "target.provider",
-		"exempt", digestAttribute, unknownAttribute, unsetAttribute}, item.Attribute)
-	if isSchemaText {
-		return line
-	}
-	text := strings.ToLower(item.Value)
-	for _, value := range m.plan.sensitiveValues {
-		if strings.Contains(text, value.text) && (len(value.text) >= minSensitiveBytes || value.isContainedIn(text)) {
-			line.Warning = cmp.Or(line.Warning, "it can contain a value of "+value.origin)
-		}
-	}
-	for _, value := range m.plan.getPossibleSecrets() {
-		if value.isCopiedIn(text) {
-			line.Warning = cmp.Or(line.Warning, "it contains "+value.origin+", which can be a secret")
-		}
-	}
+	line.Warning = m.plan.findCopyWarning(listFreeTexts(item))
 	isIdentifier := item.Attribute == "affects" || strings.HasSuffix(item.Attribute, ".id")
 	hasMarks := hasMark(m.resource.Change.BeforeSensitive) || hasMark(m.resource.Change.AfterSensitive)
 	if isIdentifier && hasMarks && !IsAWSProvider(m.resource.ProviderName) {

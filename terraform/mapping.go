@@ -399,7 +399,10 @@ func (m *resourceMapper) addGap(format string, arguments ...any) {
 
 // addPlanTimeGap is addGap for a fact that a plan lacks and that an Application gets from the provider.
 func (m *resourceMapper) addPlanTimeGap(format string, arguments ...any) {
-	if gap := shortenText(fmt.Sprintf(format, arguments...)); len(m.gaps) < maxGapCount && !slices.Contains(m.gaps, gap) {
+	text := fmt.Sprintf(format, arguments...)
+	// The check precedes shortenText, which can cut an instance key or a sensitive value in it.
+	m.err = cmp.Or(m.err, m.checkCopies("the instance key of a related resource", listInstanceKeys(text)))
+	if gap := shortenText(text); len(m.gaps) < maxGapCount && !slices.Contains(m.gaps, gap) {
 		m.gaps = append(m.gaps, gap)
 	}
 }

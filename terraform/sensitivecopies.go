@@ -148,12 +148,17 @@ func (p *Plan) hasLiteral(address, text string) bool {
 	})
 }
 
-// addModule adds the sensitive variables of the module at address and of its descendants. getInput returns nil for a value that the plan lacks.
+// addModule adds the sensitive variables of the module at address and of its descendants, and the sensitive outputs of
+// its descendants, of which a plan has only the constant ones. getInput returns nil for a value that the plan lacks.
 func (s sensitiveValueSet) addModule(address string, module moduleConfiguration, getInput func(name string) any) {
 	for name, variable := range module.Variables {
 		s.addInput(joinAddress(address, "var."+name), []any{getInput(name), variable.Default}, variable.Sensitive)
 	}
 	for name, call := range module.ModuleCalls {
+		for outputName, output := range call.Module.Outputs {
+			s.addValue(joinAddress(address, "module."+name+".output."+outputName),
+				findValue(output, "expression.constant_value"), findValue(output, "sensitive"))
+		}
 		s.addModule(joinAddress(address, "module."+name), call.Module, func(name string) any { return findValue(call.Expressions[name], "constant_value") })
 	}
 }
@@ -222,6 +227,11 @@ func (p *Plan) listPublicTexts() []string {
 	return listMarkedTexts(public.After, true)
 }
 
+// isPolicyMember reports whether name belongs to the grammar of IAM policies.
+func isPolicyMember(name string) bool {
+	return listedPolicyMembers[name] || name == "Condition" || name == "Id" || name == "Sid"
+}
+
 // listPolicyKeys returns the member names in a projection that are free text, such as the keys of a policy's
 // conditions.
 func listPolicyKeys(value any, isInPolicy bool) (keys []any) {
@@ -230,7 +240,7 @@ func listPolicyKeys(value any, isInPolicy bool) (keys []any) {
 		isInPolicy = isInPolicy || value["Statement"] != nil
 		for name, member := range value {
 			keys = append(keys, listPolicyKeys(member, isInPolicy)...)
-			if isInPolicy && !listedPolicyMembers[name] && name != "Condition" && name != "Id" && name != "Sid" {
+			if isInPolicy && !isPolicyMember(name) {
 				keys = append(keys, name)
 			}
 		}
@@ -297,7 +307,7 @@ func containsListedConstant(expressions attributes, sensitive sensitiveValue) bo
 }
 
 func (m *resourceMapper) checkInstanceKeys() error {
-	return m.checkCopies("an instance key", listInstanceKeys(fmt.Sprint(m.resource.listAddresses(), m.gaps)))
+	return m.checkCopies("an instance key", listInstanceKeys(fmt.Sprint(m.resource.listAddresses())))
 }
 
 // listInstanceKeys returns each instance key in text, with and without the escapes that an address has.

@@ -20,6 +20,8 @@ type Line struct {
 	IsWithheld bool
 	// Warning is empty, or a reason to review the line closely.
 	Warning string
+	// AddressWarning is the Warning of Address.
+	AddressWarning string
 }
 
 // MissingLinesError means that something would enter the log that the file does not permit.
@@ -46,9 +48,10 @@ func FormatLines(lines []Line) string {
 	}
 	var text strings.Builder
 	for _, address := range addresses {
-		// The first line break also ends a file whose last line has none.
-		fmt.Fprintf(&text, "\n[[%s]]\n", quoteText(escapeText(address)))
 		remaining := linesByAddress[address]
+		// The first line break also ends a file whose last line has none.
+		fmt.Fprintf(&text, "\n[[%s]]%s\n", quoteText(escapeText(address)),
+			formatComment(" # Warning: ", remaining[0].AddressWarning))
 		slices.SortFunc(remaining, func(a, b Line) int {
 			return cmp.Or(cmp.Compare(a.Attribute, b.Attribute), cmp.Compare(a.Warning, b.Warning),
 				cmp.Compare(a.Value, b.Value))

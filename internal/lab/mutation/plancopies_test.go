@@ -1,6 +1,8 @@
 package mutation
 
 func init() {
+	// The check of each final text is behind the earlier checks of copies, so their mutants remove it too.
+	skipFinalCheck := patch{"terraform/disclosure.go", "m.checkItemCopies(item); err", "error(nil); err"}
 	mutants = append(mutants,
 		mutant{
 			"no change of an existing object is exempt",
@@ -9,13 +11,18 @@ func init() {
 		},
 		mutant{
 			"a change of a plan has no copy of a sensitive value",
-			[]patch{{"terraform/mapping.go", "case copyErr != nil:", "case false:"}},
+			[]patch{{"terraform/mapping.go", "case copyErr != nil:", "case false:"}, skipFinalCheck},
 			"./terraform", "TestUnmarkedCopyIsAnErrorForEachOrigin", "error is <nil>",
 		},
 		mutant{
 			"a description has no copy of a sensitive value",
-			[]patch{{"terraform/description.go", "m.hideCopies(before, after)", "m.hideCopies(nil, nil)"}},
+			[]patch{{"terraform/description.go", "m.hideCopies(before, after)", "m.hideCopies(nil, nil)"}, skipFinalCheck},
 			"./terraform", "TestUnmarkedCopyThatThePlanDoesNotWriteIsADigest", "expected an escalation without the address",
+		},
+		mutant{
+			"no pattern permits a copy that the mapping composes",
+			[]patch{skipFinalCheck},
+			"./terraform", "TestCopyThatTheMappingComposesIsRefusedDespiteAWildcard", "error is <nil>",
 		},
 		mutant{
 			"no policy depends on an exempt resource",
