@@ -28,6 +28,7 @@ type Application struct {
 	// DeferredAddresses are those of the resources that are decided on their final values.
 	DeferredAddresses []string
 
+	mask *outputMask
 	// hasStateOnlyChange is set if Workspace has a change that no write shows, so that only Terraform's success proves it.
 	hasStateOnlyChange bool
 	// effectsMutex is held from the mapping of a deferred rule or policy until its write has ended, so that each is judged with all earlier ones.
@@ -107,7 +108,7 @@ func CreateApplication(directory string, original *Plan) (*Application, error) {
 	for index, r := range plan.document.ResourceChanges {
 		changes[objectKey{r.Address, r.Deposed}] = &plan.document.ResourceChanges[index]
 	}
-	a := &Application{Workspace: workspace, plan: plan, occurrences: map[string]int{}}
+	a := &Application{Workspace: workspace, plan: plan, occurrences: map[string]int{}, mask: newOutputMask(plan)}
 	a.stepEnded.L = &a.mutex
 	for _, m := range mappers {
 		r := m.resource
@@ -180,7 +181,9 @@ func (a *Application) RecordRead(resourceType string, values map[string]any) {
 	defer a.mutex.Unlock()
 	for _, r := range a.plan.document.ResourceChanges { // The protocol has no addresses, so the marks of each candidate apply.
 		if !r.isManaged() && r.Type == resourceType {
-			a.plan.postponedReads = append(a.plan.postponedReads, stateResource{r.resourceIdentity, values, r.Change.AfterSensitive})
+			read := stateResource{r.resourceIdentity, values, r.Change.AfterSensitive}
+			a.plan.postponedReads = append(a.plan.postponedReads, read)
+			a.mask.addResource(read)
 		}
 	}
 }
@@ -362,6 +365,10 @@ func (s *Step) Finish(newState map[string]any, isApplied bool) {
 	defer a.mutex.Unlock()
 	if newState != nil { // A failed write can also have changed the object.
 		r.current.write, r.current.Change.After, r.current.Change.AfterUnknown = s.write, newState, nil
+		for _, candidate := range s.candidates {
+			planned := candidate.planned
+			a.mask.addResource(stateResource{planned.resourceIdentity, newState, planned.Change.AfterSensitive})
+		}
 		for _, other := range s.listOtherBlocks() { // The marks of each candidate apply to the result.
 			a.plan.postponedReads = append(a.plan.postponedReads, stateResource{other.planned.resourceIdentity, newState, other.planned.Change.AfterSensitive})
 		}

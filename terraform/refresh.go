@@ -29,7 +29,8 @@ const refreshedPlanFile = "refreshed-plan.digest"
 var refreshingOption = compileLazily(`^--?(compact-warnings|concise|destroy|input|lock|lock-timeout|no-color|parallelism|replace|var|var-file)(=|$)`)
 
 // CreatePlan runs `plan` with options, which must have the form -NAME or -NAME=VALUE, and writes s.Path.
-// It returns the result of ReadPlan with IsRefreshed set. output gets the program's output.
+// It returns the result of ReadPlan with IsRefreshed set. output gets the program's output once the plan shows which
+// values to mask. If the program fails, no plan shows them, and output gets only its standard error, unmasked.
 func (s SavedPlan) CreatePlan(ctx context.Context, options []string, output io.Writer) (*Plan, error) {
 	if err := cmp.Or(checkPlanOptions(options), checkIgnoredTagVariables()); err != nil {
 		return nil, err
@@ -51,13 +52,23 @@ func (s SavedPlan) CreatePlan(ctx context.Context, options []string, output io.W
 		}
 	}
 	command := exec.CommandContext(ctx, arguments[0], slices.Concat(arguments[1:], []string{"plan", "-input=false"}, options, []string{"-refresh=true", "-out=" + path})...)
-	command.Dir, command.Stdout, command.Stderr = s.findDirectory(), output, output
+	mask := &outputMask{forms: sensitiveValueSet{}}
+	spools, err := attachSpools(command, mask, output, output)
+	if err != nil {
+		return nil, err
+	}
+	defer spools.closeFiles()
+	command.Dir = s.findDirectory()
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) } // SIGKILL would leave the state locked.
 	if err := command.Run(); err != nil {
-		return nil, fmt.Errorf("%s plan: %w", arguments[0], err)
+		return nil, errors.Join(fmt.Errorf("%s plan: %w", arguments[0], err), spools.stderr.relayRemainder())
 	}
 	plan, err := s.ReadPlan(ctx)
 	if err != nil {
+		return nil, err
+	}
+	mask.addValues(plan.listSensitiveValues())
+	if err := spools.relayRemainders(); err != nil {
 		return nil, err
 	}
 	if plan.sources == nil { // A remote run has an environment of its own, and only the sources show a dynamic block ignore_tags.

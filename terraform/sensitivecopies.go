@@ -42,17 +42,20 @@ func (v sensitiveValue) isCopiedIn(text string) bool {
 }
 
 // isContainedIn takes a text in lower case.
-func (v sensitiveValue) isContainedIn(text string) bool {
+func (v sensitiveValue) isContainedIn(text string) bool { return v.findIn(text, 0) >= 0 }
+
+// findIn returns the first offset from start on at which text, which is in lower case, has the value, or -1.
+func (v sensitiveValue) findIn(text string, start int) int {
 	isWordByte := func(index int) bool {
 		return index >= 0 && index < len(text) && ('a' <= text[index] && text[index] <= 'z' || '0' <= text[index] && text[index] <= '9')
 	}
-	for start := 0; ; start++ {
+	for ; ; start++ {
 		offset := strings.Index(text[start:], v.text)
 		if offset < 0 {
-			return false
+			return -1
 		}
 		if start += offset; len(v.text) >= minSubstringBytes || !isWordByte(start-1) && !isWordByte(start+len(v.text)) {
-			return true
+			return start
 		}
 	}
 }

@@ -34,7 +34,7 @@ type Applier struct {
 	CollectEvidence func(context.Context, *terraform.Workspace) error
 	// ReportResults gets one result for each change, and is not called concurrently. An error blocks the changes.
 	ReportResults func(*terraform.Workspace, []Result) error
-	// Stdout and Stderr get the output of Terraform.
+	// Stdout and Stderr get the output of Terraform, without the copies of sensitive values.
 	Stdout, Stderr io.Writer
 
 	application *terraform.Application
@@ -120,10 +120,10 @@ func (a *Applier) runTerraform(ctx context.Context, plan *terraform.Plan, provid
 		return err
 	}
 	defer proxy.Close()
-	command.Env, command.Stdout, command.Stderr = append(command.Environ(), proxy.Environment), a.Stdout, a.Stderr
+	command.Env = append(command.Environ(), proxy.Environment)
 	// Terraform saves its state after one interrupt, but not after two, so it must not also get that of the terminal.
 	command.SysProcAttr, command.Cancel = &syscall.SysProcAttr{Setpgid: true}, func() error { return command.Process.Signal(os.Interrupt) }
-	if err := command.Run(); err != nil {
+	if err := a.application.RunCommand(command, a.Stdout, a.Stderr); err != nil {
 		return fmt.Errorf("%s apply: %w; the plan may be partly applied, so plan again", command.Args[0], err)
 	}
 	return nil
