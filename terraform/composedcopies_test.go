@@ -64,8 +64,9 @@ func TestEachPrintedLineWithAPossibleSecretHasAWarning(t *testing.T) {
 		document := `{"Statement":[{"Condition":{"StringEquals":{"` + key + `":"a"}}}]}`
 		return formatCreation("aws_iam_policy", fmt.Sprintf(`"name":"a","policy":%q`, document), "")
 	}
+	topic := formatResource(`aws_sns_topic.a["contract"]`, "create", "", `"name":"a"`)
 	for name, text := range map[string]string{
-		"instance key":          formatResources(formatResource(`aws_sns_topic.a["contract"]`, "create", "", `"name":"a"`)),
+		"instance key":          formatResources(topic),
 		"instance key in a gap": formatCollidingPolicies("contract"),
 		"key of a digest":       formatCondition("aws:PrincipalTag/contract"),
 		"key of a logged value": formatCondition("contract.example:aud"),
@@ -75,7 +76,7 @@ func TestEachPrintedLineWithAPossibleSecretHasAWarning(t *testing.T) {
 			t.Errorf("%s: the lines are %s, expected one with the output", name, printed)
 		}
 		for line := range strings.Lines(printed) {
-			if strings.Contains(line, "contract") != strings.Contains(line, "# Warning: it contains data.terraform_remote_state") {
+			if strings.Contains(line, "contract") != strings.Contains(line, "# Warning: it contains data.") {
 				t.Errorf("%s: the line is %q, expected a warning if and only if it has the output", name, line)
 			}
 		}

@@ -83,7 +83,8 @@ func listFreeTexts(item disclosure.Item) []string {
 func (p *planMapper) findCopyWarning(texts []string) string {
 	for _, value := range p.sensitiveValues {
 		if slices.ContainsFunc(texts, func(text string) bool {
-			return strings.Contains(text, value.text) && (len(value.text) >= minSensitiveBytes || value.isContainedIn(text))
+			return strings.Contains(text, value.text) &&
+				(len(value.text) >= minSensitiveBytes || value.isContainedIn(text))
 		}) {
 			return "it can contain a value of " + value.origin
 		}

@@ -16,7 +16,9 @@ func init() {
 		},
 		mutant{
 			"a description has no copy of a sensitive value",
-			[]patch{{"terraform/description.go", "m.hideCopies(before, after)", "m.hideCopies(nil, nil)"}, skipFinalCheck},
+			[]patch{
+				{"terraform/description.go", "m.hideCopies(before, after)", "m.hideCopies(nil, nil)"}, skipFinalCheck,
+			},
 			"./terraform", "TestUnmarkedCopyThatThePlanDoesNotWriteIsADigest", "expected an escalation without the address",
 		},
 		mutant{
