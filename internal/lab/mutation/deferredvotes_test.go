@@ -36,7 +36,7 @@ func init() {
 		},
 		{
 			"a deferred verdict is final", directory + "votes.go", " || t.deferred.hasFinalVerdict(validator)", "",
-			"TestDeferredVerdictIsFinal", "ordered verdict is|citation row",
+			"TestDeferredVerdictIsFinal", "endorsers is|citation row",
 		},
 		{
 			"a deferred vote supports no citation", directory + "citations.go", "&^omitted[index]", "",

@@ -160,6 +160,9 @@ func TestDeferredVerdictIsFinal(t *testing.T) {
 	h.executeBlock(0)
 	h.makeDurable(h.orderDeferred(validatorset.New(0), id, newEndorsement(""))...)
 	h.requireDeferral(id, 0, pb.Verdict_VERDICT_REJECT, true, true)
+	h.queueVote(newSpan(1, 64), id, newEndorsement(""))
+	votes := h.requireDecision(h.executeBlock(0), committed, 0).GetVotes()
+	requireEqual(t, "endorsers", decodeVoters(votes.GetEndorsedBy()), newSpan(1, 64))
 }
 
 func TestBatchOfAnAbstentionDoesNotReleaseTheVerdictThatReplacesIt(t *testing.T) {
