@@ -18,9 +18,9 @@ import (
 
 // A batch of rationales is ordered like an attempt, and appends no entry.
 //
-//	State    Begins                                               Ends
-//	pending  with the block that has its author's ballot          when durable, at the evidence timeout, or with the epoch
-//	durable  once a quorum has stored it and over f have checked  with the seal of the segment that has its block
+//	State    Begins                                       Ends
+//	pending  with the block that has its author's ballot  when durable, at the evidence timeout, or with the epoch
+//	durable  with a quorum of holders and over f checks   with the seal of the segment that has its block
 
 // BatchRationale is one announcement of a block, admissible or not.
 type BatchRationale struct {

@@ -288,7 +288,8 @@ func TestUpgradeKeepsBundlesAndVotesOfVersion5(t *testing.T) {
 	h.executeBlock(0)
 
 	h.blockVersion = signing.ProtocolVersion
-	h.queueVote(newSpan(20, 40), id, addRationale(newEndorsement(""))) // Release 0.5 signed these after their texts were durable.
+	// Release 0.5 signed these after their texts were durable.
+	h.queueVote(newSpan(20, 40), id, addRationale(newEndorsement("")))
 	h.getQueuedRationales(1).batch = ballot.NewRationaleBatch(candidate.GetEncoding(), nil).Encode()
 	h.makeDurable(h.executeBlock(0).Rationales.Admitted...)
 	h.orderRationaleBallots(h.signDurableRationales(h.newRationaleBundle(2, 0, "ignored in version 6")))
