@@ -26,8 +26,9 @@ type assertion struct {
 const (
 	storedText  = "storage acknowledgement"
 	checkedText = "evidence check"
-	// repeatedText is made by each ballot with the verdict of a validator in repeated_by. The entry does not say which of them
-	// has the durable rationale, so a certificate keeps up to maxRepeatedBallots. It needs none beside the vote's own.
+	// repeatedText is made by each ballot with the verdict of a validator in repeated_by.
+	// The entry does not say which of them has the durable rationale, so a certificate keeps up to maxRepeatedBallots.
+	// It needs none beside the vote's own.
 	repeatedText       = "repeated vote"
 	maxRepeatedBallots = 16
 )
@@ -179,7 +180,8 @@ func (b *backing) listAssertions(validator int, statement *ballot.Statement) []a
 	}
 	var assertions []assertion
 	texts := listStatementTexts(statement, attempt, b.entry)
-	if table := b.entry.GetDecision().GetVotes(); len(table.GetRepeatedBy()) > 0 && len(texts) > 0 && isCountedVote(table, validator, statement.Vote) {
+	if table := b.entry.GetDecision().GetVotes(); len(table.GetRepeatedBy()) > 0 && len(texts) > 0 &&
+		isCountedVote(table, validator, statement.Vote) {
 		texts = append(texts, repeatedText)
 	}
 	for _, text := range texts {

@@ -164,7 +164,8 @@ func (c *ballotCollector) isNeeded(validator int, record ballot.Record) bool {
 	}
 	backed := c.listAssertions(validator, &c.reader.BuildStatements([]ballot.Record{record}, ids)[0])
 	return slices.ContainsFunc(backed, func(required assertion) bool {
-		return c.ballotCounts[required] == 0 || required.text == repeatedText && c.ballotCounts[required] < maxCollectedRepetitions
+		return c.ballotCounts[required] == 0 ||
+			required.text == repeatedText && c.ballotCounts[required] < maxCollectedRepetitions
 	})
 }
 

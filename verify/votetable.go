@@ -49,7 +49,8 @@ func decodeVoteTable(record *pb.Decision, validatorCount int) (voteTable, error)
 	for _, row := range votes.GetAbstentions() {
 		table.abstentions = append(table.abstentions, decodeVoters("abstentions", row.GetValidators()))
 	}
-	if table.repeatedBy = decodeBitmap("repeated_by", votes.GetRepeatedBy()); !table.repeatedBy.Subtract(voters).IsEmpty() {
+	table.repeatedBy = decodeBitmap("repeated_by", votes.GetRepeatedBy())
+	if !table.repeatedBy.Subtract(voters).IsEmpty() {
 		firstError = cmp.Or(firstError, errors.New("repeated_by has a validator without a verdict"))
 	}
 	for index, row := range votes.GetCitations() {

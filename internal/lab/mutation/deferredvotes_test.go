@@ -24,10 +24,12 @@ func init() {
 		},
 		{
 			"an acknowledgement of a batch needs its signature", directory + "rationalebatches.go",
-			"if record.IsValid { //", "if true { //", "TestForgedBallotsNeitherAnnounceNorAcknowledge", "batch is pending is false",
+			"if record.IsValid { //", "if true { //", "TestForgedBallotsNeitherAnnounceNorAcknowledge",
+			"batch is pending is false",
 		},
 		{
-			"a replayed ballot uses no budget", directory + "rationalebudget.go", "sequence <= account.sequence", "false",
+			"a replayed ballot uses no budget", directory +
+				"rationalebudget.go", "sequence <= account.sequence", "false",
 			"TestReplayedBallotAnnouncesNothing", "expected one batch with",
 		},
 		{
@@ -44,11 +46,13 @@ func init() {
 		},
 		{
 			"a commit waits for a deferred rejection", directory + "confirmation.go",
-			"p.confirmRejections(tally, p.votes.getOrderedRejecters())", "p.confirmRejections(tally, p.votes.rejectedBy)",
+			"p.confirmRejections(tally, p.votes.getOrderedRejecters())",
+			"p.confirmRejections(tally, p.votes.rejectedBy)",
 			"TestDeferredRejectionsCountAgainstTheBudget", "before the batches are durable|UNRECORDED_DISSENT",
 		},
 		{
-			"a deferred rejection forbids a commit at the deadline", directory + "decision.go", "p.hasUnrecordedDissent(tally)", "false",
+			"a deferred rejection forbids a commit at the deadline", directory +
+				"decision.go", "p.hasUnrecordedDissent(tally)", "false",
 			"TestRejectionsThatNeverBecomeDurableEscalateAtTheDeadline", "decision is OUTCOME_COMMITTED",
 		},
 		{
@@ -62,7 +66,8 @@ func init() {
 			"TestRandomBatchesLeaveNoVoteWithoutADurableRationale", "voters without a durable rationale",
 		},
 		{
-			"an earlier block skips the ballot fields of version 6", directory + "laterattempts.go", " && !hasVersion6Field(record.Ballot)", "",
+			"an earlier block skips the ballot fields of version 6", directory +
+				"laterattempts.go", " && !hasVersion6Field(record.Ballot)", "",
 			"TestBlockOfVersion5SkipsABallotWithAFieldOfVersion6", "admitted attempts",
 		},
 		{
@@ -71,7 +76,8 @@ func init() {
 			"TestLeaderCannotOrderInlineVotesWithoutTheirCiphertexts", "ordered verdict is VERDICT_ENDORSE",
 		},
 		{
-			"a certificate has no ciphertext", "verify/collector.go", "ballot.StripCiphertexts(proof.Signed)", "proof.Signed",
+			"a certificate has no ciphertext", "verify/collector.go", "ballot.StripCiphertexts(proof.Signed)",
+			"proof.Signed",
 			"TestRandomBatchesLeaveNoVoteWithoutADurableRationale", "expected only their digest",
 		},
 		{
@@ -80,6 +86,7 @@ func init() {
 			"TestCommitThatAwaitsDissentOutsideTheStageWidensAtOnce", "widened attempts is",
 		},
 	} {
-		mutants = append(mutants, mutant{row.name, []patch{{row.file, row.old, row.replacement}}, "./" + directory, row.testName, row.expectedMessage})
+		mutants = append(mutants, mutant{row.name, []patch{{row.file, row.old, row.replacement}}, "./" +
+			directory, row.testName, row.expectedMessage})
 	}
 }

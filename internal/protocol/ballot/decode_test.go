@@ -50,8 +50,10 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		expected := &pb.Ballot{}
 		isValid := signing.Unmarshal(body, expected) == nil && bytes.Equal(signing.Marshal(expected), body) &&
-			expected.GetVersion() == signing.FormatVersion && len(body) <= MaxBytes && len(expected.GetAttempts()) <= 1+len(body)/bytesPerAttempt &&
-			len(expected.GetRationaleCiphertexts()) <= MaxInlineRationaleBytes && len(expected.GetRationaleCiphertextsDigest()) == 0
+			expected.GetVersion() == signing.FormatVersion && len(body) <= MaxBytes &&
+			len(expected.GetAttempts()) <= 1+len(body)/bytesPerAttempt &&
+			len(expected.GetRationaleCiphertexts()) <= MaxInlineRationaleBytes &&
+			len(expected.GetRationaleCiphertextsDigest()) == 0
 		decoded, attemptBytes, err := DecodeWithBytes(&pb.SignedBallot{Body: body, Signature: make([]byte, signing.SignatureSize)}, nil)
 		if isValid != (err == nil) || isValid && !proto.Equal(decoded, expected) {
 			t.Fatalf("decoded {%v} with error %v, expected {%v} with validity %t", decoded, err, expected, isValid)

@@ -135,7 +135,8 @@ func (x *Index) AddBallot(ballot *pb.Ballot) ([]IndexedStatement, []Group, error
 			}
 		}
 		verdictFlags := flags & flagsVerdict
-		statement.HasRationale = verdictFlags != 0 && flags&flagRationale != 0 || verdictFlags == flagsEndorsement && hasSharedRationale
+		statement.HasRationale = verdictFlags != 0 && flags&flagRationale != 0 ||
+			verdictFlags == flagsEndorsement && hasSharedRationale
 	}
 	if r.err != nil {
 		return nil, nil, fmt.Errorf("decode ballot statements: %w", r.err)

@@ -81,7 +81,10 @@ func drawShortEndorsement(t *rapid.T) Statement {
 		vote.Citations = append(vote.Citations, &pb.Citation{Obligation: index + 1, Item: rapid.Uint32Range(0, 129).Draw(t, "item"), Location: location})
 	}
 	shared := rapid.SampledFrom([]*signing.Digest{nil, {1}, {2}}).Draw(t, "shared")
-	return Statement{Position: Position{1, rapid.Uint32Range(0, 20).Draw(t, "offset")}, Stored: true, Vote: vote, SharedRationale: shared}
+	return Statement{
+		Position: Position{1, rapid.Uint32Range(0, 20).Draw(t, "offset")}, Stored: true, Vote: vote,
+		SharedRationale: shared,
+	}
 }
 
 // The ledger counts what an Index decodes, and a full certificate proves what a Reader decodes.

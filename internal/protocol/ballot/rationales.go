@@ -110,16 +110,19 @@ type RationaleAcknowledgement struct {
 // It omits offsets from MaxBlockRationaleBatches on, which the ledger ignores.
 func EncodeRationaleAcknowledgements(acknowledgements []RationaleAcknowledgement) (encoded []byte) {
 	compareBlocks := func(a, b RationaleAcknowledgement) int {
-		return cmp.Or(cmp.Compare(a.Position.Height, b.Position.Height), signing.CompareDigests(a.ListDigest, b.ListDigest))
+		return cmp.Or(cmp.Compare(a.Position.Height, b.Position.Height),
+			signing.CompareDigests(a.ListDigest, b.ListDigest))
 	}
 	slices.SortFunc(acknowledgements, compareBlocks)
 	for previousHeight := uint64(0); len(acknowledgements) > 0; {
 		var stored, checked [maxAcknowledgementBitmapBytes]byte
 		first, size := acknowledgements[0], uint32(0)
-		for ; len(acknowledgements) > 0 && compareBlocks(first, acknowledgements[0]) == 0; acknowledgements = acknowledgements[1:] {
-			if offset := acknowledgements[0].Position.Offset; offset < MaxBlockRationaleBatches {
+		for len(acknowledgements) > 0 && compareBlocks(first, acknowledgements[0]) == 0 {
+			next := acknowledgements[0]
+			acknowledgements = acknowledgements[1:]
+			if offset := next.Position.Offset; offset < MaxBlockRationaleBatches {
 				size = max(size, offset/8+1)
-				if stored[offset/8] |= 1 << (offset % 8); acknowledgements[0].IsChecked {
+				if stored[offset/8] |= 1 << (offset % 8); next.IsChecked {
 					checked[offset/8] |= 1 << (offset % 8)
 				}
 			}
@@ -135,7 +138,8 @@ func EncodeRationaleAcknowledgements(acknowledgements []RationaleAcknowledgement
 type AcknowledgedHeight struct {
 	Height     uint64
 	ListDigest signing.Digest
-	// Stored and Checked are bitmaps of equal length, indexed by offset. A bit of Checked counts only with that of Stored.
+	// Stored and Checked are bitmaps of equal length, indexed by offset.
+	// A bit of Checked counts only with that of Stored.
 	Stored, Checked []byte
 }
 
@@ -148,7 +152,8 @@ func DecodeRationaleAcknowledgements(heights []AcknowledgedHeight, encoded []byt
 		digest, size := r.readDigest(), uint32(r.readVarint(maxAcknowledgementBitmapBytes))
 		stored, checked := r.readSpan(size), r.readSpan(size)
 		heights = append(heights, AcknowledgedHeight{
-			Height: height, ListDigest: digest, Stored: encoded[stored.start:stored.end], Checked: encoded[checked.start:checked.end],
+			Height: height, ListDigest: digest, Stored: encoded[stored.start:stored.end],
+			Checked: encoded[checked.start:checked.end],
 		})
 	}
 	if r.err != nil {

@@ -16,8 +16,10 @@ import (
 
 func FuzzDecodeRationaleBatch(f *testing.F) {
 	largest := HeightRange{First: math.MaxUint64 / 2, End: math.MaxUint64}
-	for _, batch := range []RationaleBatch{{}, {ShardRoot: signing.Hash("root"), PackedSize: math.MaxUint64, Signed: largest, Converted: largest}} {
-		if decoded := require.Value(DecodeRationaleBatch(batch.Encode())); decoded != batch || len(batch.Encode()) > MaxRationaleBatchBytes {
+	for _, batch := range []RationaleBatch{{},
+		{ShardRoot: signing.Hash("root"), PackedSize: math.MaxUint64, Signed: largest, Converted: largest}} {
+		if decoded := require.Value(DecodeRationaleBatch(batch.Encode())); decoded != batch ||
+			len(batch.Encode()) > MaxRationaleBatchBytes {
 			f.Fatalf("%v decodes to %v from %d bytes", batch, decoded, len(batch.Encode()))
 		}
 		f.Add(batch.Encode())
@@ -27,7 +29,8 @@ func FuzzDecodeRationaleBatch(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again := require.Value(DecodeRationaleBatch(NewRationaleBatch(batch.BuildEncoding(), batch.BuildHeights()).Encode())); again != batch {
+		if again := require.Value(DecodeRationaleBatch(NewRationaleBatch(batch.BuildEncoding(),
+			batch.BuildHeights()).Encode())); again != batch {
 			t.Fatalf("%v decodes to %v after its encoding", batch, again)
 		}
 	})
@@ -38,7 +41,8 @@ func collectAcknowledgements(heights []AcknowledgedHeight) map[RationaleAcknowle
 	collected := map[RationaleAcknowledgement]bool{}
 	for _, height := range heights {
 		for offset := range uint32(8 * len(height.Stored)) {
-			if key := (RationaleAcknowledgement{Position{height.Height, offset}, height.ListDigest, false}); height.Stored[offset/8]>>(offset%8)&1 != 0 {
+			if key := (RationaleAcknowledgement{Position{height.Height, offset}, height.ListDigest,
+				false}); height.Stored[offset/8]>>(offset%8)&1 != 0 {
 				collected[key] = collected[key] || height.Checked[offset/8]>>(offset%8)&1 != 0
 			}
 		}
@@ -52,25 +56,29 @@ func TestRationaleAcknowledgementsSurviveTheirEncoding(t *testing.T) {
 			height := rapid.SampledFrom([]uint64{0, 1, 2, 300, math.MaxUint64}).Draw(t, "height")
 			return RationaleAcknowledgement{
 				Position:   Position{height, rapid.Uint32Range(0, MaxBlockRationaleBatches).Draw(t, "offset")},
-				ListDigest: signing.Digest{rapid.ByteMax(1).Draw(t, "digest")}, IsChecked: rapid.Bool().Draw(t, "isChecked"),
+				ListDigest: signing.Digest{rapid.ByteMax(1).Draw(t, "digest")},
+				IsChecked:  rapid.Bool().Draw(t, "isChecked"),
 			}
 		})).Draw(t, "acknowledgements")
 		expected := map[RationaleAcknowledgement]bool{}
 		for _, acknowledged := range acknowledgements {
-			if key := (RationaleAcknowledgement{acknowledged.Position, acknowledged.ListDigest, false}); key.Position.Offset < MaxBlockRationaleBatches {
+			if key := (RationaleAcknowledgement{acknowledged.Position, acknowledged.ListDigest,
+				false}); key.Position.Offset < MaxBlockRationaleBatches {
 				expected[key] = expected[key] || acknowledged.IsChecked
 			}
 		}
 		encoded := EncodeRationaleAcknowledgements(acknowledgements)
 		heights, err := DecodeRationaleAcknowledgements(nil, encoded)
-		if actual := collectAcknowledgements(heights); err != nil || !maps.Equal(actual, expected) || len(encoded) > len(heights)*MaxAcknowledgedHeightBytes {
+		if actual := collectAcknowledgements(heights); err != nil || !maps.Equal(actual, expected) ||
+			len(encoded) > len(heights)*MaxAcknowledgedHeightBytes {
 			t.Fatalf("%d bytes decode to %v with error %v, expected %v", len(encoded), actual, err, expected)
 		}
 	})
 }
 
 func FuzzDecodeRationaleAcknowledgements(f *testing.F) {
-	encoded := EncodeRationaleAcknowledgements([]RationaleAcknowledgement{{Position: Position{7, 63}, IsChecked: true}, {Position: Position{9, 0}}})
+	encoded := EncodeRationaleAcknowledgements([]RationaleAcknowledgement{{Position: Position{7, 63}, IsChecked: true},
+		{Position: Position{9, 0}}})
 	for size := range len(encoded) + 1 {
 		f.Add(encoded[:size])
 	}
@@ -80,7 +88,8 @@ func FuzzDecodeRationaleAcknowledgements(f *testing.F) {
 			t.Fatalf("%d heights accompany the error %v", len(heights), err)
 		}
 		for index, height := range heights {
-			if len(height.Stored) != len(height.Checked) || 8*len(height.Stored) > MaxBlockRationaleBatches || index > 0 && height.Height < heights[index-1].Height {
+			if len(height.Stored) != len(height.Checked) || 8*len(height.Stored) > MaxBlockRationaleBatches ||
+				index > 0 && height.Height < heights[index-1].Height {
 				t.Fatalf("element %d of %v is out of order or has invalid bitmaps", index, heights)
 			}
 		}
@@ -94,7 +103,8 @@ func TestInlineCiphertextsAreBounded(t *testing.T) {
 		return err
 	}
 	require.NoError(t, decode(MaxInlineRationaleBytes))
-	if err := decode(MaxInlineRationaleBytes + 1); err == nil || !strings.Contains(err.Error(), "rationale_ciphertexts has 131073 bytes") {
+	if err := decode(MaxInlineRationaleBytes + 1); err == nil ||
+		!strings.Contains(err.Error(), "rationale_ciphertexts has 131073 bytes") {
 		t.Fatalf("error is %v, expected one that names rationale_ciphertexts", err)
 	}
 }

@@ -21,7 +21,9 @@ const (
 // StripCiphertexts returns the ballot with rationale_ciphertexts_digest in place of rationale_ciphertexts.
 // The signature remains valid, but only DecodeServed accepts the result. It may share the memory of signed.
 func StripCiphertexts(signed *pb.SignedBallot) *pb.SignedBallot {
-	return &pb.SignedBallot{Body: stripBody(signed.GetBody()), Signature: signed.GetSignature(), VotedBlockId: signed.GetVotedBlockId()}
+	return &pb.SignedBallot{
+		Body: stripBody(signed.GetBody()), Signature: signed.GetSignature(), VotedBlockId: signed.GetVotedBlockId(),
+	}
 }
 
 // stripBody returns body itself unless that has ciphertexts.
@@ -35,7 +37,8 @@ func stripBody(body []byte) []byte {
 			_, _, tagSize := protowire.ConsumeTag(remaining)
 			ciphertexts, _ := protowire.ConsumeBytes(remaining[tagSize:])
 			digest := signing.Hash("rationale-ciphertexts", ciphertexts)
-			replacement := protowire.AppendBytes(protowire.AppendTag(nil, ciphertextsDigestField, protowire.BytesType), digest[:])
+			tag := protowire.AppendTag(nil, ciphertextsDigestField, protowire.BytesType)
+			replacement := protowire.AppendBytes(tag, digest[:])
 			return slices.Concat(body[:len(body)-len(remaining)], replacement, remaining[size:])
 		}
 		remaining = remaining[size:]

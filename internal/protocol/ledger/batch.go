@@ -43,7 +43,8 @@ type BatchBallot struct {
 	Ballot *pb.Ballot
 	// IsValid is set by VerifySignatures if the signature is valid.
 	IsValid bool
-	// ordinal is 0 without a rationale_batch, and otherwise counts the block's ballots that have one and the same author.
+	// ordinal is 0 without a rationale_batch, and otherwise counts the block's ballots that have one and the same
+	// author.
 	ordinal uint16
 }
 
@@ -135,7 +136,8 @@ func (b *Batch) inspectAttempts(log *genesis.Log) []candidate {
 				if domains[source] == nil {
 					domains[source] = newDomain(log, source)
 				}
-				inspected.variantKeys = domains[source].listPendingVariantKeys(b.Attempts[len(candidates)].Attempt.GetSignedProposal().GetProposal())
+				signed := b.Attempts[len(candidates)].Attempt.GetSignedProposal()
+				inspected.variantKeys = domains[source].listPendingVariantKeys(signed.GetProposal())
 			}
 			candidates = append(candidates, inspected)
 		}

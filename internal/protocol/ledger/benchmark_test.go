@@ -25,7 +25,8 @@ const (
 	batchIntervalBlocks = 2
 )
 
-// judgeLatency is the range of blocks between an attempt and a validator's vote. Every seventh validator takes stragglerFactor times as long.
+// judgeLatency is the range of blocks between an attempt and a validator's vote.
+// Every seventh validator takes stragglerFactor times as long.
 type judgeLatency struct {
 	name                      string
 	min, max, stragglerFactor uint64
@@ -58,7 +59,8 @@ type testBlock struct {
 }
 
 // buildSteadyLoad returns blocks in which each validator stores every attempt and its panel votes on it. All vote on one in 40, and one of them rejects it.
-// Each endorsement cites one of two records for the second obligation. Votes leave at every batchIntervalBlocks-th height.
+// Each endorsement cites one of two records for the second obligation.
+// Votes leave at every batchIntervalBlocks-th height.
 func buildSteadyLoad(blockCount int, latency judgeLatency) (*genesistest.Fixture, []testBlock) {
 	fixture := genesistest.NewWithPanels(validatorCount, signingtest.Verifier{})
 	fixture.Log.Committee.Verifier = acceptingVerifier{}
@@ -110,7 +112,8 @@ func buildSteadyLoad(blockCount int, latency judgeLatency) (*genesistest.Fixture
 				stored := ballot.Statement{Position: c.positions[id], AttemptID: id, Stored: true, Checked: validator%6 == 0}
 				if height := c.height + latency.drawBlockCount(random, validator); isMember {
 					height += batchIntervalBlocks - 1 - (height-1)%batchIntervalBlocks
-					scheduleStatement(height, validator, ballot.Statement{Position: stored.Position, AttemptID: id, Vote: vote})
+					scheduleStatement(height, validator,
+						ballot.Statement{Position: stored.Position, AttemptID: id, Vote: vote})
 				}
 				scheduleStatement(c.height+1, validator, stored)
 			}
@@ -124,7 +127,8 @@ func buildSteadyLoad(blockCount int, latency judgeLatency) (*genesistest.Fixture
 func queueSteadyRationales(c *chain, previous *Batch) {
 	for offset := range previous.Rationales {
 		position := ballot.Position{Height: c.height, Offset: uint32(offset)}
-		c.queueBatchAcknowledgements(everyone, newSpan(0, 11), OrderedRationales{Position: position, ListDigest: previous.RationalesDigest})
+		c.queueBatchAcknowledgements(everyone, newSpan(0, 11),
+			OrderedRationales{Position: position, ListDigest: previous.RationalesDigest})
 	}
 	for validator, statements := range c.statements {
 		shared := signing.Hash(fmt.Sprint(validator, c.height))
@@ -135,7 +139,8 @@ func queueSteadyRationales(c *chain, previous *Batch) {
 				statement.Vote = addRationale(statement.Vote)
 			}
 			if statements[index].Vote != nil {
-				c.getQueuedRationales(validator).batch = ballot.RationaleBatch{ShardRoot: shared, PackedSize: 10_000}.Encode()
+				c.getQueuedRationales(validator).batch =
+					ballot.RationaleBatch{ShardRoot: shared, PackedSize: 10_000}.Encode()
 			}
 		}
 	}

@@ -79,7 +79,8 @@ func (r citationRow) decodeSupport(support *policy.CitationSupport) {
 func (r citationRow) countSupporters(omitted *validatorset.Set) (count int) {
 	citedBy, confirmedBy := r.getCitedBy(), r.getConfirmedBy()
 	for index := range len(citedBy) / 8 {
-		count += bits.OnesCount64(binary.LittleEndian.Uint64(citedBy[8*index:])&^omitted[index] | binary.LittleEndian.Uint64(confirmedBy[8*index:]))
+		count += bits.OnesCount64(binary.LittleEndian.Uint64(citedBy[8*index:])&^omitted[index] |
+			binary.LittleEndian.Uint64(confirmedBy[8*index:]))
 	}
 	return count
 }

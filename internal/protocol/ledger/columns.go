@@ -53,7 +53,8 @@ type columnVote struct {
 }
 
 // addBallot takes each group whose positions name the attempts that the validator signed over.
-func (c *statementColumns) addBallot(source *BatchBallot, positions *positionTable, pending map[signing.Digest]*Attempt) {
+func (c *statementColumns) addBallot(source *BatchBallot, positions *positionTable,
+	pending map[signing.Digest]*Attempt) {
 	statements, groups, err := c.index.AddBallot(source.Ballot)
 	if err != nil {
 		return

@@ -43,7 +43,8 @@ func (l *Ledger) evaluateChanged() {
 func (l *Ledger) preloadProposals(proposals []*proposal) {
 	var sum uint64
 	for _, p := range proposals {
-		sum += p.votes.preloadVerdicts() + uint64(p.confirmationDeadlineMs+p.graceEndMs) + uint64(p.keyID[0]) + p.firstAttempt.StoredBy[0]
+		sum += p.votes.preloadVerdicts() + uint64(p.confirmationDeadlineMs+p.graceEndMs) + uint64(p.keyID[0]) +
+			p.firstAttempt.StoredBy[0]
 	}
 	for _, p := range proposals {
 		sum += p.votes.preloadRows()
@@ -104,7 +105,9 @@ func (l *Ledger) evaluateVotes(p *proposal) {
 			return
 		}
 		if result.Outcome == pb.Outcome_OUTCOME_COMMITTED && p.hasUnrecordedDissent(tally) {
-			result = policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: pb.EscalationReason_ESCALATION_REASON_UNRECORDED_DISSENT}
+			result = policy.Result{
+				Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: pb.EscalationReason_ESCALATION_REASON_UNRECORDED_DISSENT,
+			}
 		}
 		if result.Outcome == pb.Outcome_OUTCOME_COMMITTED && l.hasLostProfile(p) {
 			p.abortReason = pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED

@@ -41,7 +41,8 @@ func (r *randomBatches) queueRandomRationales() {
 	shared := signing.Hash("shared")
 	for validator := range r.online.All() {
 		for index := range r.statements[validator] {
-			if statement := &r.statements[validator][index]; statement.Vote.GetVerdict() == pb.Verdict_VERDICT_ENDORSE && index%2 == 0 {
+			statement := &r.statements[validator][index]
+			if statement.Vote.GetVerdict() == pb.Verdict_VERDICT_ENDORSE && index%2 == 0 {
 				statement.SharedRationale = &shared
 			} else if statement.Vote != nil {
 				statement.Vote = addRationale(statement.Vote)
@@ -60,13 +61,17 @@ func (r *randomBatches) queueRandomRationales() {
 			r.queueBatches(validatorset.New(validator), 100)
 		}
 	}
-	r.announced = slices.DeleteFunc(r.announced, func(batch *announcedBatch) bool { return batch.Position.Height+8 < r.height })
+	r.announced = slices.DeleteFunc(r.announced, func(batch *announcedBatch) bool {
+		return batch.Position.Height+8 < r.height
+	})
 	for _, batch := range r.announced {
 		if batch.ShardRoot[0]%4 != 0 {
 			holders, checkers := r.drawSet(0.6).Intersect(r.online), r.drawSet(0.3)
 			r.queueBatchAcknowledgements(holders, checkers, batch.OrderedRationales)
-			batch.storedBy, batch.checkedBy = batch.storedBy.Union(holders), batch.checkedBy.Union(checkers.Intersect(holders))
-			if batch.storedBy.Count() >= r.Log.Committee.GetQuorumSize() && batch.checkedBy.Count() > r.Log.ByzantineCount {
+			batch.storedBy, batch.checkedBy = batch.storedBy.Union(holders),
+				batch.checkedBy.Union(checkers.Intersect(holders))
+			if batch.storedBy.Count() >= r.Log.Committee.GetQuorumSize() &&
+				batch.checkedBy.Count() > r.Log.ByzantineCount {
 				r.isDurable[batch.ShardRoot] = true
 			}
 		}
@@ -95,7 +100,8 @@ func (r *randomBatches) checkBlock(payload []byte, result *Result) {
 		r.checkValidVoters(&attempt.proposal.votes)
 		for _, attached := range attempt.proposal.votes.deferred.attachments {
 			pendingAuthors := r.ledger.findRationaleBlock(attached.height).getAuthors(attached.ordinal)
-			isValid := !attached.voters.IsEmpty() && attached.voters.Intersect(pendingAuthors).Intersect(attempt.proposal.votes.deferred.getVoters()) == attached.voters
+			allowed := pendingAuthors.Intersect(attempt.proposal.votes.deferred.getVoters())
+			isValid := !attached.voters.IsEmpty() && attached.voters.Subtract(allowed).IsEmpty()
 			requireEqual(r.t, "validity of an attachment", isValid, true)
 		}
 	}
@@ -110,16 +116,19 @@ func (r *randomBatches) checkValidVoters(table *voteTable) {
 		support.CitedBy = support.CitedBy.Subtract(table.deferred.getFinalVoters())
 		supports = append(supports, support)
 	}
-	expected := fmt.Sprint(policy.FindValidVoters(table.endorsedBy, table.rejectedBy, supports, int(table.obligationCount), table.byzantineCount))
+	expected := fmt.Sprint(policy.FindValidVoters(table.endorsedBy, table.rejectedBy, supports,
+		int(table.obligationCount), table.byzantineCount))
 	requireEqual(r.t, "valid voters", fmt.Sprint(table.findValidVoters()), expected)
 }
 
-// checkDecision requires that the full certificate has a durable rationale for each vote and none for any other validator,
-// and that no ordered rejection forbids a commit.
+// checkDecision requires that the full certificate has a durable rationale for each vote and none for any other
+// validator, and that no ordered rejection forbids a commit.
 func (r *randomBatches) checkDecision(entry Entry) {
 	certificate := r.buildReceipt(entry.Entry.GetIndex())
 	decision := require.Value(r.verifier.VerifyCertificate(certificate))
-	require.NoError(r.t, r.verifier.AttachBallots(certificate, func(height uint64) (*pb.Block, error) { return r.blocks[height], nil }))
+	require.NoError(r.t, r.verifier.AttachBallots(certificate, func(height uint64) (*pb.Block, error) {
+		return r.blocks[height], nil
+	}))
 	ballotCount := len(certificate.GetBallots())
 	require.NoError(r.t, r.verifier.PruneCertificate(certificate))
 	requireEqual(r.t, "count of ballots after pruning", len(certificate.GetBallots()), ballotCount)
@@ -132,12 +141,16 @@ func (r *randomBatches) checkDecision(entry Entry) {
 	var readable validatorset.Set
 	for _, encoded := range certificate.GetBallots() {
 		body := require.Value(ballot.DecodeProof(encoded)).Body
-		requireEqual(r.t, "presence of a ciphertext", bytes.Contains(encoded.GetBallot().GetBody(), []byte("ciphertext")), false)
+		requireEqual(r.t, "presence of a ciphertext",
+			bytes.Contains(encoded.GetBallot().GetBody(), []byte("ciphertext")), false)
 		announced, _ := ballot.DecodeRationaleBatch(body.GetRationaleBatch())
-		single := &pb.Certificate{Entry: entry.Entry, Attempts: certificate.GetAttempts(), Ballots: []*pb.BallotProof{encoded}}
+		single := &pb.Certificate{
+			Entry: entry.Entry, Attempts: certificate.GetAttempts(), Ballots: []*pb.BallotProof{encoded},
+		}
 		hasRationale := len(require.Value(verify.ListRationales(single))) > 0
 		if hasRationale && len(body.GetRationaleBatch()) > 0 && !voters.Contains(int(body.GetValidator())) {
-			r.t.Fatalf("entry %d lists a rationale of validator %d, whose vote it omits", entry.Entry.GetIndex(), body.GetValidator())
+			r.t.Fatalf("entry %d lists a rationale of validator %d, whose vote it omits", entry.Entry.GetIndex(),
+				body.GetValidator())
 		}
 		if hasRationale && (len(body.GetRationaleCiphertextsDigest()) > 0 || r.isDurable[announced.ShardRoot]) {
 			readable.Add(int(body.GetValidator()))
@@ -148,7 +161,8 @@ func (r *randomBatches) checkDecision(entry Entry) {
 	if decision.Outcome == committed {
 		tally := policy.Tally{
 			Endorsers: decision.Endorsers, Rejecters: r.rejecters[entry.ProposalID].Subtract(r.ledger.log.Quarantined),
-			IsPastDeadline: true, Panel: decision.PinnedPanel, WaivedLineage: entry.Entry.GetDecision().GetWaivedLineage(),
+			IsPastDeadline: true, Panel: decision.PinnedPanel,
+			WaivedLineage: entry.Entry.GetDecision().GetWaivedLineage(),
 		}
 		requireEqual(r.t, "outcome with all ordered rejections", decision.Rule.EvaluateTally(tally).Outcome, committed)
 	}
@@ -160,7 +174,8 @@ func runRandomBatches(t *testing.T, seed uint64, observed map[string]bool) *harn
 	load := &randomLoad{harness: startHarness(t, fixture), random: rand.New(rand.NewPCG(seed, 3))}
 	r := &randomBatches{
 		randomOperations: &randomOperations{randomLoad: load}, observed: observed,
-		blocks: map[uint64]*pb.Block{}, isDurable: map[signing.Digest]bool{}, rejecters: map[signing.Digest]validatorset.Set{},
+		blocks: map[uint64]*pb.Block{}, isDurable: map[signing.Digest]bool{},
+		rejecters: map[signing.Digest]validatorset.Set{},
 	}
 	r.observeBlock, load.completeBallots = r.checkBlock, r.queueRandomRationales
 	for range 200 {
@@ -188,7 +203,8 @@ func TestRandomBatchesLeaveNoVoteWithoutADurableRationale(t *testing.T) {
 	for seed := range uint64(12) {
 		runRandomBatches(t, seed, observed)
 	}
-	for _, expected := range []string{committed.String(), refused.String(), "later epoch", "expired true", "repeated true"} {
+	expectedCases := []string{committed.String(), refused.String(), "later epoch", "expired true", "repeated true"}
+	for _, expected := range expectedCases {
 		if !observed[expected] {
 			t.Errorf("histories reached %q, but not %q", slices.Sorted(maps.Keys(observed)), expected)
 		}

@@ -87,7 +87,9 @@ func (d *deferredVotes) detachVotes(voters validatorset.Set) {
 	for index := range d.attachments {
 		d.attachments[index].voters = d.attachments[index].voters.Subtract(voters)
 	}
-	d.attachments = slices.DeleteFunc(d.attachments, func(attached attachment) bool { return attached.voters.IsEmpty() })
+	d.attachments = slices.DeleteFunc(d.attachments, func(attached attachment) bool {
+		return attached.voters.IsEmpty()
+	})
 }
 
 func (t *voteTable) getOrderedVerdict(validator int) pb.Verdict {
@@ -153,7 +155,8 @@ func (p *proposal) hasUnrecordedDissent(tally policy.Tally) bool {
 	return !p.votes.deferred.rejectedBy.IsEmpty() && !p.commitsDespite(tally, p.votes.getOrderedRejecters())
 }
 
-// awaitsDeferredVotes reports whether the deadline of a proposal waits for recent deferred votes that can change its result.
+// awaitsDeferredVotes reports whether the deadline of a proposal waits for recent deferred votes that can change its
+// result.
 // Only a validator's first deferred vote starts that wait, so each liar adds at most deferralGraceMs.
 func (l *Ledger) awaitsDeferredVotes(p *proposal, tally policy.Tally) bool {
 	d := &p.votes.deferred
@@ -182,7 +185,8 @@ func (d *deferredVotes) hasAttachment(height uint64) bool {
 	return slices.ContainsFunc(d.attachments, func(attached attachment) bool { return attached.height == height })
 }
 
-// releaseVotes detaches the votes from the block's batches of authors with this ordinal, and with isDurable makes them count.
+// releaseVotes detaches the votes from the block's batches of authors with this ordinal, and with isDurable makes them
+// count.
 func (l *Ledger) releaseVotes(block *rationaleBlock, ordinal uint16, authors validatorset.Set, isDurable bool) {
 	kept := block.proposals[:0]
 	for proposals := range slices.Chunk(block.proposals, preloadCount) {
@@ -192,7 +196,8 @@ func (l *Ledger) releaseVotes(block *rationaleBlock, ordinal uint16, authors val
 		}
 		l.statements.preloadedSum = sum
 		for _, p := range proposals {
-			if l.releaseVotesOn(p, attachment{block.height, ordinal, authors}, isDurable); p.votes.deferred.hasAttachment(block.height) {
+			l.releaseVotesOn(p, attachment{block.height, ordinal, authors}, isDurable)
+			if p.votes.deferred.hasAttachment(block.height) {
 				kept = append(kept, p)
 			}
 		}
@@ -203,14 +208,17 @@ func (l *Ledger) releaseVotes(block *rationaleBlock, ordinal uint16, authors val
 
 func (l *Ledger) releaseVotesOn(p *proposal, released attachment, isDurable bool) {
 	d := &p.votes.deferred
-	index := slices.IndexFunc(d.attachments, func(a attachment) bool { return a.height == released.height && a.ordinal == released.ordinal })
+	index := slices.IndexFunc(d.attachments, func(a attachment) bool {
+		return a.height == released.height && a.ordinal == released.ordinal
+	})
 	switch {
 	case index < 0:
 	case !isDurable:
 		d.attachments[index].voters = d.attachments[index].voters.Subtract(released.voters)
 		d.detachVotes(validatorset.Set{})
 	default:
-		if voters := d.attachments[index].voters.Intersect(released.voters); !voters.IsEmpty() && p.votes.countDeferred(voters) {
+		voters := d.attachments[index].voters.Intersect(released.voters)
+		if !voters.IsEmpty() && p.votes.countDeferred(voters) {
 			l.markChanged(p)
 		}
 	}
@@ -223,7 +231,8 @@ func (l *Ledger) restoreDeferredVotes(p *proposal, message *pb.SnapshotProposal,
 	for _, source := range message.GetAttachments() {
 		block := l.findRationaleBlock(source.GetHeight())
 		if block == nil || source.GetOrdinal() > math.MaxUint16 {
-			return fmt.Errorf("no pending batch of rationales has height %d and ordinal %d", source.GetHeight(), source.GetOrdinal())
+			return fmt.Errorf("no pending batch of rationales has height %d and ordinal %d", source.GetHeight(),
+				source.GetOrdinal())
 		}
 		if !d.hasAttachment(block.height) {
 			block.proposals = append(block.proposals, p)

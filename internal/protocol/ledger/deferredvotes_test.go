@@ -196,7 +196,8 @@ func TestRejectionsThatNeverBecomeDurableEscalateAtTheDeadline(t *testing.T) {
 	h := newHarness(t)
 	id, _ := h.orderDeferredDissent()
 	changeID, startMs := h.requirePending(id).GetDraw().ChangeID, h.nowMs
-	decision := h.requireDecision(h.runUntilEntry(2*h.Log.Parameters.GetDecisionDeadlineMs()), escalated, unrecordedDissent)
+	decision := h.requireDecision(h.runUntilEntry(2*h.Log.Parameters.GetDecisionDeadlineMs()), escalated,
+		unrecordedDissent)
 	requireEqual(t, "waiting time", h.nowMs-startMs, h.Log.Parameters.GetDecisionDeadlineMs())
 	requireEqual(t, "rejecters", decodeVoters(decision.GetVotes().GetRejectedBy()), validatorset.Set{})
 	requireEqual(t, "cooldown count", h.ledger.cooldown.getCount(changeID), 1)
@@ -214,19 +215,22 @@ func TestDeferredRejectionWithinTheBudgetDelaysNoCommit(t *testing.T) {
 	id := h.startVoting("key", "network")
 	h.queueDeferred(validatorset.New(0), id, newRejection(""))
 	h.queueVote(newSpan(1, 64), id, newEndorsement(""))
-	requireEqual(t, "count of rejecters", len(h.requireDecision(h.executeBlock(0), committed, 0).GetVotes().GetRejectedBy()), 0)
+	requireEqual(t, "count of rejecters",
+		len(h.requireDecision(h.executeBlock(0), committed, 0).GetVotes().GetRejectedBy()), 0)
 }
 
 func TestDeferredDissentStartsACooldown(t *testing.T) {
 	require.SkipIfShort(t)
-	for _, dissent := range []*pb.Vote{newRejection(""), newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN)} {
+	uncertain := newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN)
+	for _, dissent := range []*pb.Vote{newRejection(""), uncertain} {
 		h := newHarness(t, editParameters(setShortTimeouts))
 		id := h.admitAttempt(0, h.newAttempt(newProposal("key", "network"), 5_000))
 		h.queueEvidence(id)
 		h.orderDeferred(newSpan(0, 1+h.Log.ByzantineCount), id, dissent)
 		changeID := h.requirePending(id).GetDraw().ChangeID
 		result := h.runUntilEntry(2 * MaxDeadlineFactor * h.Log.Parameters.GetDecisionDeadlineMs())
-		requireEqual(t, "size of the vote table", proto.Size(h.requireDecision(result, escalated, pb.EscalationReason_ESCALATION_REASON_DEADLINE).GetVotes()), 0)
+		requireEqual(t, "size of the vote table", proto.Size(h.requireDecision(result, escalated,
+			pb.EscalationReason_ESCALATION_REASON_DEADLINE).GetVotes()), 0)
 		requireEqual(t, "cooldown count", h.ledger.cooldown.getCount(changeID), 1)
 	}
 }

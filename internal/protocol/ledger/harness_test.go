@@ -77,7 +77,8 @@ func newChain(fixture *genesistest.Fixture) *chain {
 	return &chain{
 		Fixture: fixture, current: fixture.Log, blockVersion: signing.ProtocolVersion,
 		panelNumber: 1, nowMs: startTimeMs, online: validatorset.NewRange(size), positions: map[signing.Digest]ballot.Position{},
-		attempts: make([][]*pb.Attempt, size), statements: make([][]ballot.Statement, size), rationales: map[int]*queuedRationales{},
+		attempts: make([][]*pb.Attempt, size), statements: make([][]ballot.Statement, size),
+		rationales: map[int]*queuedRationales{},
 	}
 }
 
@@ -199,7 +200,10 @@ func startHarness(t testing.TB, fixture *genesistest.Fixture) *harness {
 }
 
 func newEmptyHarness(t testing.TB, fixture *genesistest.Fixture) *harness {
-	return &harness{chain: newChain(fixture), t: t, ledger: New(fixture.Log), restored: New(fixture.Log), verifier: verify.New(fixture.Log)}
+	return &harness{
+		chain: newChain(fixture), t: t, ledger: New(fixture.Log), restored: New(fixture.Log),
+		verifier: verify.New(fixture.Log),
+	}
 }
 
 func (h *harness) executeBlock(stepMs int64) *Result {
@@ -278,7 +282,8 @@ func formatResult(l *Ledger, result *Result) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "checkpoint %x admitted %v available %v closed %v ignored %v confirm %v responsive %v pending %d",
 		signing.Marshal(result.Checkpoint), result.Admitted, result.Available, result.Closed, result.Ignored, result.NeedConfirmation, l.GetResponsive(), l.CountPending())
-	fmt.Fprint(&text, " rejected ", result.RejectedActions, " widened ", result.Widened, result.Panels, " rationales ", result.Rationales)
+	fmt.Fprint(&text, " rejected ", result.RejectedActions, " widened ", result.Widened, result.Panels, " rationales ",
+		result.Rationales)
 	if count := len(l.ListUnsealedRationaleBundles()); count > 0 {
 		fmt.Fprintf(&text, " unsealed %d %x", count, signing.Marshal(l.ListUnsealedRationaleBundles()[0]))
 	}

@@ -113,7 +113,8 @@ type lineageTimeout struct {
 	timeoutMs int64
 }
 
-// listLineageTimeouts returns those of the domain in ascending order. They do not change while a block evaluates its proposals.
+// listLineageTimeouts returns those of the domain in ascending order.
+// They do not change while a block evaluates its proposals.
 func (l *Ledger) listLineageTimeouts(d *domain) []lineageTimeout {
 	if d.timeoutsHeight != l.header.GetHeight() {
 		d.timeoutsHeight, d.lineageTimeouts = l.header.GetHeight(), d.lineageTimeouts[:0]
@@ -121,14 +122,17 @@ func (l *Ledger) listLineageTimeouts(d *domain) []lineageTimeout {
 			members := &d.Rule.Lineages[index].Members
 			d.lineageTimeouts = append(d.lineageTimeouts, lineageTimeout{members, l.getLineageTimeoutMs(*members)})
 		}
-		slices.SortFunc(d.lineageTimeouts, func(a, b lineageTimeout) int { return cmp.Compare(a.timeoutMs, b.timeoutMs) })
+		slices.SortFunc(d.lineageTimeouts, func(a, b lineageTimeout) int {
+			return cmp.Compare(a.timeoutMs, b.timeoutMs)
+		})
 	}
 	return d.lineageTimeouts
 }
 
 // findStageTimeoutMs returns the age from which the stage cannot commit without overdue members.
 func (l *Ledger) findStageTimeoutMs(p *proposal, expected policy.Tally) (timeoutMs int64) {
-	for timeouts := l.listLineageTimeouts(p.domain); len(timeouts) > 0 && p.mayBeDecided(expected); timeouts = timeouts[1:] {
+	timeouts := l.listLineageTimeouts(p.domain)
+	for ; len(timeouts) > 0 && p.mayBeDecided(expected); timeouts = timeouts[1:] {
 		expected.Outstanding, timeoutMs = expected.Outstanding.Subtract(*timeouts[0].members), timeouts[0].timeoutMs
 	}
 	return timeoutMs

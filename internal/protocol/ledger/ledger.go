@@ -112,7 +112,8 @@ type ledgerState struct {
 	changed []*proposal
 	writer  wire.Writer
 
-	// Prepare writes the following fields. preparedBatch is the batch whose statements it has transposed on the current state, or nil.
+	// Prepare writes the following fields. preparedBatch is the batch whose statements it has transposed on the current
+	// state, or nil.
 	preparedBatch   *Batch
 	newestAvailable newestAvailable
 	statements      blockStatements
@@ -171,7 +172,7 @@ func New(log *genesis.Log) *Ledger {
 		decidedKeys:       newDigestWindow(log.Parameters.GetMaxProposalLifetimeMs()),
 		cooldown:          cooldown{exact: newDigestWindow(log.Parameters.GetCooldownMs())},
 		positions:         newPositionTable(),
-		statements:        blockStatements{statementColumns: statementColumns{verifiedGroups: map[signing.Digest][]uint32{}}},
+		statements:        newBlockStatements(),
 		outage:            outageState{reports: make([]validatorset.Set, len(log.Validators)), blocking: drift.Scores{}},
 		throttle:          restoreThrottle(nil),
 		proposals:         map[signing.Digest]*proposal{},

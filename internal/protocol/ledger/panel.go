@@ -93,13 +93,16 @@ func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount i
 		case l.isPastJudgeTimeout(p):
 			l.widenProposal(p, len(p.panel.Stages)-1)
 		case rule.MayCommit(current, valid) && !p.mayCommitWithoutSilentMembers(tally),
-			!mayCommitLater && !rule.MayCommit(current, expected) && rejecters.Count() <= votes.endorsedBy.Count() && rule.MayCommit(current, afterOutage):
+			!mayCommitLater && !rule.MayCommit(current, expected) && rejecters.Count() <= votes.endorsedBy.Count() &&
+				rule.MayCommit(current, afterOutage):
 			// Every later stage would wait for the same validators: a slow lineage without a minimum, or unresponsive ones.
 			l.setWideningTimer(p, 0)
 			return 0
 		case l.getRules().IsVersion6 && rule.MayCommit(current, valid) && !p.commitsWithMembers(tally, current):
 			// The commit awaits the dissent of validators that nobody has asked, so they cannot be late.
-			index := slices.IndexFunc(later, func(stage *policy.Stage) bool { return p.commitsWithMembers(tally, stage) })
+			index := slices.IndexFunc(later, func(stage *policy.Stage) bool {
+				return p.commitsWithMembers(tally, stage)
+			})
 			l.widenProposal(p, min(p.stageIndex+1+max(index, 0), len(p.panel.Stages)-1))
 		case p.mayBeDecided(expected) && (!isDue || !l.admitLateWidening(p, expected)):
 			return l.scheduleWidening(p, current.Members.Intersect(expected.Outstanding))

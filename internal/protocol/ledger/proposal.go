@@ -42,7 +42,8 @@ func (a *Attempt) NeedsVoteOf(validator int) bool {
 	return a.proposal.recordsVotes() && !a.proposal.votes.excluded.Contains(validator)
 }
 
-// GetVerdict returns the validator's ordered verdict on the attempt's proposal, deferred or not, or VERDICT_UNSPECIFIED.
+// GetVerdict returns the validator's ordered verdict on the attempt's proposal, deferred or not, or
+// VERDICT_UNSPECIFIED.
 func (a *Attempt) GetVerdict(validator int) pb.Verdict {
 	return a.proposal.votes.getOrderedVerdict(validator)
 }
@@ -122,7 +123,8 @@ type proposal struct {
 	extraWaitMs int64
 
 	identity
-	// variantKeys are the keys of Ledger.drawsByVariant that count the proposal, unless it is a canary or takes no votes.
+	// variantKeys are the keys of Ledger.drawsByVariant that count the proposal, unless it is a canary or takes no
+	// votes.
 	variantKeys []signing.Digest
 	// signed is the admitted signature with the earliest expiry, and encodedSigned its encoding.
 	signed                 *pb.SignedProposal

@@ -89,10 +89,12 @@ func (b *Batch) decodeRationales() {
 			continue
 		}
 		if b.Rationales == nil {
-			b.Rationales, list = make([]BatchRationale, 0, len(b.Ballots)-index), make([]byte, 0, 2*len(encoded)*(len(b.Ballots)-index))
+			b.Rationales = make([]BatchRationale, 0, len(b.Ballots)-index)
+			list = make([]byte, 0, 2*len(encoded)*(len(b.Ballots)-index))
 		}
 		announced, err := decodeAnnouncement(encoded, len(b.Rationales))
-		b.Rationales = append(b.Rationales, BatchRationale{RationaleBatch: announced, Author: int(author), Err: err, ballotIndex: index})
+		b.Rationales = append(b.Rationales,
+			BatchRationale{RationaleBatch: announced, Author: int(author), Err: err, ballotIndex: index})
 		list = append(binary.AppendUvarint(append(list, byte(author)), uint64(len(encoded))), encoded...)
 		counts[author]++
 		record.ordinal = counts[author]
@@ -107,7 +109,8 @@ func decodeAnnouncement(encoded []byte, offset int) (ballot.RationaleBatch, erro
 	switch {
 	case err != nil:
 	case announced.PackedSize == 0 || announced.PackedSize > MaxRationaleBundleBytes:
-		err = fmt.Errorf("rationale_batch has the packed size %d, expected 1 to %d", announced.PackedSize, MaxRationaleBundleBytes)
+		err = fmt.Errorf("rationale_batch has the packed size %d, expected 1 to %d", announced.PackedSize,
+			MaxRationaleBundleBytes)
 	case offset >= ballot.MaxBlockRationaleBatches:
 		err = fmt.Errorf("rationale_batch has the offset %d, limit is %d", offset, ballot.MaxBlockRationaleBatches-1)
 	}
@@ -116,7 +119,8 @@ func decodeAnnouncement(encoded []byte, offset int) (ballot.RationaleBatch, erro
 
 // FindPendingRationales returns the batch at position, or nil unless it is pending.
 func (l *Ledger) FindPendingRationales(position ballot.Position) *PendingRationales {
-	if block := l.findRationaleBlock(position.Height); block != nil && uint64(position.Offset) < uint64(len(block.batches)) {
+	block := l.findRationaleBlock(position.Height)
+	if block != nil && uint64(position.Offset) < uint64(len(block.batches)) {
 		return block.batches[position.Offset]
 	}
 	return nil
@@ -153,7 +157,8 @@ func (b *rationaleBlock) getAuthors(ordinal uint16) validatorset.Set {
 
 // addBatch takes the batches in ascending order of offset.
 func (b *rationaleBlock) addBatch(pending *PendingRationales) {
-	b.batches = append(append(b.batches, make([]*PendingRationales, int(pending.Position.Offset)-len(b.batches))...), pending)
+	b.batches = append(append(b.batches, make([]*PendingRationales, int(pending.Position.Offset)-len(b.batches))...),
+		pending)
 	b.authors = append(b.authors, make([]validatorset.Set, max(int(pending.ordinal)-len(b.authors), 0))...)
 	b.authors[pending.ordinal-1].Add(pending.Author)
 }
@@ -167,7 +172,9 @@ func (l *Ledger) admitRationales(batch *Batch, stepMs int64) {
 	if len(batch.Rationales) == 0 {
 		return
 	}
-	block := &rationaleBlock{height: l.header.GetHeight(), listDigest: batch.RationalesDigest, admittedAtMs: l.evidenceMs}
+	block := &rationaleBlock{
+		height: l.header.GetHeight(), listDigest: batch.RationalesDigest, admittedAtMs: l.evidenceMs,
+	}
 	activity := &l.result.Rationales
 	activity.Admitted = make([]OrderedRationales, 0, len(batch.Rationales))
 	for offset := range batch.Rationales {
@@ -195,7 +202,8 @@ func (l *Ledger) admitRationales(batch *Batch, stepMs int64) {
 	}
 }
 
-// settleRationales applies the block's acknowledgements, makes the votes of durable batches count, and drops expired batches.
+// settleRationales applies the block's acknowledgements, makes the votes of durable batches count, and drops expired
+// batches.
 func (l *Ledger) settleRationales(batch *Batch) {
 	if len(l.rationaleBlocks) == 0 {
 		return
@@ -203,7 +211,8 @@ func (l *Ledger) settleRationales(batch *Batch) {
 	var heights []ballot.AcknowledgedHeight
 	for _, record := range batch.Ballots {
 		if record.IsValid { // A malformed list has no heights.
-			heights, _ = ballot.DecodeRationaleAcknowledgements(heights[:0], record.Ballot.GetRationaleAcknowledgements())
+			heights, _ = ballot.DecodeRationaleAcknowledgements(heights[:0],
+				record.Ballot.GetRationaleAcknowledgements())
 			for index := range heights {
 				l.addBatchHolder(int(record.Ballot.GetValidator()), &heights[index])
 			}
@@ -291,12 +300,15 @@ func (l *Ledger) closeRationales() {
 
 func (l *Ledger) buildRationaleBlocks() (messages []*pb.SnapshotRationaleBlock) {
 	for _, block := range l.rationaleBlocks {
-		message := &pb.SnapshotRationaleBlock{Height: block.height, ListDigest: bytes.Clone(block.listDigest[:]), AdmittedAtMs: block.admittedAtMs}
+		message := &pb.SnapshotRationaleBlock{
+			Height: block.height, ListDigest: bytes.Clone(block.listDigest[:]), AdmittedAtMs: block.admittedAtMs,
+		}
 		for _, pending := range block.batches {
 			if pending != nil {
 				message.Batches = append(message.Batches, &pb.SnapshotRationaleBatch{
 					Offset: pending.Position.Offset, Author: uint32(pending.Author), Ordinal: uint32(pending.ordinal),
-					Encoded: pending.Encode(), StoredBy: pending.StoredBy.Encode(), CheckedBy: pending.CheckedBy.Encode(),
+					Encoded: pending.Encode(), StoredBy: pending.StoredBy.Encode(),
+					CheckedBy: pending.CheckedBy.Encode(),
 				})
 			}
 		}
@@ -313,7 +325,9 @@ func (l *Ledger) restoreRationaleBlocks(messages []*pb.SnapshotRationaleBlock) e
 		if err != nil {
 			return fmt.Errorf("list_digest of the rationales of block %d: %w", message.GetHeight(), err)
 		}
-		block := &rationaleBlock{height: message.GetHeight(), listDigest: listDigest, admittedAtMs: message.GetAdmittedAtMs()}
+		block := &rationaleBlock{
+			height: message.GetHeight(), listDigest: listDigest, admittedAtMs: message.GetAdmittedAtMs(),
+		}
 		for _, source := range message.GetBatches() {
 			offset, author, ordinal := int(source.GetOffset()), int(source.GetAuthor()), source.GetOrdinal()
 			announced, err := decodeAnnouncement(source.GetEncoded(), offset)
@@ -321,11 +335,15 @@ func (l *Ledger) restoreRationaleBlocks(messages []*pb.SnapshotRationaleBlock) e
 				return fmt.Errorf("rationales of block %d: %w", block.height, err)
 			}
 			if offset < len(block.batches) || author >= len(l.validators) || ordinal == 0 || ordinal > math.MaxUint16 {
-				return fmt.Errorf("rationales of block %d have the invalid offset %d, author %d or ordinal %d", block.height, offset, author, ordinal)
+				return fmt.Errorf("rationales of block %d have the invalid offset %d, author %d or ordinal %d",
+					block.height, offset, author, ordinal)
 			}
 			block.addBatch(&PendingRationales{
-				OrderedRationales: OrderedRationales{announced, author, ballot.Position{Height: block.height, Offset: uint32(offset)}, listDigest},
-				StoredBy:          bitmaps.decodeSet(source.GetStoredBy()), CheckedBy: bitmaps.decodeSet(source.GetCheckedBy()), ordinal: uint16(ordinal),
+				OrderedRationales: OrderedRationales{
+					announced, author, ballot.Position{Height: block.height, Offset: uint32(offset)}, listDigest,
+				},
+				StoredBy:  bitmaps.decodeSet(source.GetStoredBy()),
+				CheckedBy: bitmaps.decodeSet(source.GetCheckedBy()), ordinal: uint16(ordinal),
 			})
 			l.validators[author].rationales.pendingCount++
 		}

@@ -70,7 +70,8 @@ func (h *harness) requireIgnoredBatch(expected error) {
 	h.t.Helper()
 	activity := h.executeBlock(0).Rationales
 	if len(activity.Admitted) > 0 || len(activity.Ignored) != 1 || !errors.Is(activity.Ignored[0].Err, expected) {
-		h.t.Fatalf("admitted %v and ignored %v, expected one batch with %q", activity.Admitted, activity.Ignored, expected)
+		h.t.Fatalf("admitted %v and ignored %v, expected one batch with %q", activity.Admitted, activity.Ignored,
+			expected)
 	}
 }
 
@@ -89,10 +90,12 @@ func TestBatchNeedsAQuorumOfHoldersAndMoreThanFCheckers(t *testing.T) {
 	h.queueBatchAcknowledgements(validatorset.New(63), validatorset.Set{}, first)
 	h.queueBatchAcknowledgements(validatorset.New(liarCount), everyone, second)
 	result := h.executeBlock(1)
-	requireEqual(t, "durable batches", slices.Equal(result.Rationales.Durable, []OrderedRationales{first, second}), true)
+	requireEqual(t, "durable batches", slices.Equal(result.Rationales.Durable, []OrderedRationales{first, second}),
+		true)
 	requireEqual(t, "pending batch", h.ledger.FindPendingRationales(first.Position), nil)
 	expected := &pb.RationaleBundle{Author: "validator-1", Encoding: second.BuildEncoding(), Epoch: 1, Height: h.height}
-	requireEqual(t, "bundle", string(signing.Marshal(h.ledger.ListUnsealedRationaleBundles()[1])), string(signing.Marshal(expected)))
+	requireEqual(t, "bundle", string(signing.Marshal(h.ledger.ListUnsealedRationaleBundles()[1])),
+		string(signing.Marshal(expected)))
 
 	h.queueBatchAcknowledgements(everyone, everyone, first)
 	h.executeBlock(1)
@@ -141,14 +144,16 @@ func TestMalformedBatchIsIgnoredWithItsCause(t *testing.T) {
 	h := newHarness(t)
 	valid := ballot.RationaleBatch{PackedSize: 1}.Encode()
 	for cause, encoded := range map[string][]byte{
-		"ends inside a value":     valid[:len(valid)-1],
-		"follow the last value":   append(slices.Clone(valid), 0),
-		"packed size 0":           ballot.RationaleBatch{}.Encode(),
-		"expected 1 to 2097152":   ballot.RationaleBatch{PackedSize: MaxRationaleBundleBytes + 1}.Encode(),
-		"exceeds 184467440737095": ballot.RationaleBatch{PackedSize: 1, Signed: ballot.HeightRange{First: 2, End: 1}}.Encode(),
+		"ends inside a value":   valid[:len(valid)-1],
+		"follow the last value": append(slices.Clone(valid), 0),
+		"packed size 0":         ballot.RationaleBatch{}.Encode(),
+		"expected 1 to 2097152": ballot.RationaleBatch{PackedSize: MaxRationaleBundleBytes + 1}.Encode(),
+		"exceeds 184467440737095": ballot.RationaleBatch{PackedSize: 1,
+			Signed: ballot.HeightRange{First: 2, End: 1}}.Encode(),
 	} {
 		h.getQueuedRationales(0).batch = encoded
-		if ignored := h.executeBlock(0).Rationales.Ignored; len(ignored) != 1 || !strings.Contains(ignored[0].Err.Error(), cause) {
+		if ignored := h.executeBlock(0).Rationales.Ignored; len(ignored) != 1 ||
+			!strings.Contains(ignored[0].Err.Error(), cause) {
 			t.Errorf("ignored batches are %v, expected one with %q", ignored, cause)
 		}
 	}
@@ -170,7 +175,8 @@ func TestPendingBatchesAreBoundedAndExpire(t *testing.T) {
 	h.runFor(2 * h.Log.Parameters.GetEvidenceTimeoutMs())
 	requireEqual(t, "batch is pending without a quorum", h.ledger.FindPendingRationales(other.Position) != nil, true)
 	h.online = newSpan(0, 4)
-	requireEqual(t, "count of expired batches", len(h.executeBlock(100).Rationales.Expired), MaxPendingRationaleBatches+1)
+	requireEqual(t, "count of expired batches", len(h.executeBlock(100).Rationales.Expired),
+		MaxPendingRationaleBatches+1)
 	h.queueBatchAcknowledgements(h.online, h.online, other)
 	requireEqual(t, "count of durable batches", len(h.executeBlock(0).Rationales.Durable), 0)
 	requireEqual(t, "allowed batches", h.ledger.GetRationaleAllowance(0).BatchCount, MaxPendingRationaleBatches)
@@ -185,13 +191,15 @@ func TestBudgetGrowsWithRequestedVotesAndTime(t *testing.T) {
 	h.requireIgnoredBatch(ErrRationaleLimit)
 
 	h.startVoting("key", "network")
-	requireEqual(t, "allowance of the other validators", h.ledger.GetRationaleAllowance(1).Bytes, maxRationaleUsageBytes+RationaleBytesPerVote)
+	requireEqual(t, "allowance of the other validators", h.ledger.GetRationaleAllowance(1).Bytes,
+		maxRationaleUsageBytes+RationaleBytesPerVote)
 	h.queueBatches(validatorset.New(0), RationaleBytesPerVote+1)
 	h.requireIgnoredBatch(ErrRationaleLimit)
 	h.admitBatch(0, RationaleBytesPerVote)
 	h.executeBlock(100)
 	h.admitBatch(0, 1)
-	requireEqual(t, "allowance after 100 ms and a batch", h.ledger.GetRationaleAllowance(0).Bytes, 100*rationaleBytesPerMs-MinRationaleBatchCostBytes)
+	requireEqual(t, "allowance after 100 ms and a batch", h.ledger.GetRationaleAllowance(0).Bytes,
+		100*rationaleBytesPerMs-MinRationaleBatchCostBytes)
 }
 
 func TestConvertedBatchesHaveABudgetOfTheirOwn(t *testing.T) {
@@ -199,19 +207,25 @@ func TestConvertedBatchesHaveABudgetOfTheirOwn(t *testing.T) {
 	for _, l := range []*Ledger{h.ledger, h.restored} {
 		l.archive.rationales.old.LogSize = 3
 	}
-	converted := ballot.RationaleBatch{PackedSize: 2 * convertedBytesPerEntry, Converted: ballot.HeightRange{First: 1, End: 4}}
+	converted := ballot.RationaleBatch{
+		PackedSize: 2 * convertedBytesPerEntry, Converted: ballot.HeightRange{First: 1, End: 4},
+	}
 	for _, expectedUsage := range []int64{0, 2 * convertedBytesPerEntry} {
 		h.getQueuedRationales(0).batch = converted.Encode()
 		h.makeDurable(h.executeBlock(0).Rationales.Admitted...)
-		expected := RationaleAllowance{MaxPendingRationaleBatches, maxRationaleUsageBytes - expectedUsage, convertedBytesPerEntry}
+		expected := RationaleAllowance{
+			MaxPendingRationaleBatches, maxRationaleUsageBytes - expectedUsage, convertedBytesPerEntry,
+		}
 		requireEqual(t, "allowance", h.ledger.GetRationaleAllowance(0), expected)
 	}
-	requireEqual(t, "end of the converted heights", h.ledger.ListUnsealedRationaleBundles()[0].GetHeights().GetConverted().GetEnd(), 4)
+	requireEqual(t, "end of the converted heights",
+		h.ledger.ListUnsealedRationaleBundles()[0].GetHeights().GetConverted().GetEnd(), 4)
 }
 
 func (h *harness) sealRationales(endHeight uint64) {
 	number := h.ledger.archive.getSealedCount()
-	h.queueAcknowledgements(h.online, &pb.Segment{Version: 1, Number: number, ShardCount: uint32(len(h.Validators)), EndHeight: endHeight})
+	h.queueAcknowledgements(h.online,
+		&pb.Segment{Version: 1, Number: number, ShardCount: uint32(len(h.Validators)), EndHeight: endHeight})
 	h.executeBlock(1)
 	requireEqual(h.t, "count of sealed segments", h.ledger.archive.getSealedCount(), number+1)
 }
@@ -230,11 +244,14 @@ func TestUnsealedBatchesAreBoundedAndSharedBetweenSnapshots(t *testing.T) {
 	requireEqual(t, "allowed batches", h.ledger.GetRationaleAllowance(0).BatchCount, 0)
 	before := h.ledger.buildSnapshot().Parts
 	h.sealRationales(h.ledger.ListUnsealedRationaleBundles()[MaxPendingRationaleBatches].GetHeight())
-	requireEqual(t, "allowed batches after a seal", h.ledger.GetRationaleAllowance(0).BatchCount, MaxPendingRationaleBatches)
+	requireEqual(t, "allowed batches after a seal", h.ledger.GetRationaleAllowance(0).BatchCount,
+		MaxPendingRationaleBatches)
 	restored, snapshot, err := Restore(h.Log, h.ledger.buildSnapshot().Parts)
 	require.NoError(t, err)
-	requireEqual(t, "restored count", restored.CountUnsealedRationaleBundles("validator-0"), MaxUnsealedRationaleBatches-MaxPendingRationaleBatches)
-	requireEqual(t, "address of the oldest bucket", &snapshot.Parts[len(snapshot.Parts)-2][0], &before[len(before)-2][0])
+	requireEqual(t, "restored count", restored.CountUnsealedRationaleBundles("validator-0"),
+		MaxUnsealedRationaleBatches-MaxPendingRationaleBatches)
+	requireEqual(t, "address of the oldest bucket", &snapshot.Parts[len(snapshot.Parts)-2][0],
+		&before[len(before)-2][0])
 	requireEqual(t, "state has fewer than 1,000 bytes", len(snapshot.Parts[1]) < 1000, true)
 
 	h.sealRationales(h.height)
@@ -252,12 +269,14 @@ func TestBatchExpiresWithItsEpochAndIsAnnouncedAgain(t *testing.T) {
 	h.getQueuedRationales(1).batch = pending.Encode()
 	h.makeDurable(h.executeBlock(0).Rationales.Admitted...)
 	unsealed := h.ledger.ListUnsealedRationaleBundles()
-	requireEqual(t, "epochs of the bundles", fmt.Sprint(len(unsealed), unsealed[0].GetEpoch(), unsealed[1].GetEpoch()), "2 1 2")
+	requireEqual(t, "epochs of the bundles", fmt.Sprint(len(unsealed), unsealed[0].GetEpoch(), unsealed[1].GetEpoch()),
+		"2 1 2")
 }
 
 func TestBlockOfVersion5SkipsABallotWithAFieldOfVersion6(t *testing.T) {
 	for _, queued := range []*queuedRationales{
-		{batch: ballot.RationaleBatch{PackedSize: 1}.Encode()}, {ciphertexts: []byte{1}}, {acknowledgements: make([]ballot.RationaleAcknowledgement, 1)},
+		{batch: ballot.RationaleBatch{PackedSize: 1}.Encode()}, {ciphertexts: []byte{1}},
+		{acknowledgements: make([]ballot.RationaleAcknowledgement, 1)},
 	} {
 		h := startVersion5Harness(t)
 		h.rationales[0] = queued
@@ -295,7 +314,8 @@ func TestUpgradeKeepsBundlesAndVotesOfVersion5(t *testing.T) {
 	h.orderRationaleBallots(h.signDurableRationales(h.newRationaleBundle(2, 0, "ignored in version 6")))
 	requireIDs(t, "pending roots", h.ledger.ListPendingRationaleRoots(0))
 	requireEqual(t, "count of bundles", len(h.restored.ListUnsealedRationaleBundles()), 3)
-	decision := h.requireDecision(h.makeDurable(h.orderDeferred(newSpan(40, 64), id, newEndorsement(""))...), committed, 0)
+	decision := h.requireDecision(h.makeDurable(h.orderDeferred(newSpan(40, 64), id, newEndorsement(""))...), committed,
+		0)
 	requireEqual(t, "endorsers", decodeVoters(decision.GetVotes().GetEndorsedBy()), everyone)
 }
 
@@ -314,9 +334,13 @@ func FuzzRationaleFields(f *testing.F) {
 	f.Fuzz(func(t *testing.T, announcement, acknowledgements []byte) {
 		h := startHarness(t, fixture)
 		id, batches := orderVotes(h)
-		body := &pb.Ballot{Sequence: 99, TimestampMs: h.nowMs, RationaleBatch: announcement, RationaleAcknowledgements: acknowledgements}
+		body := &pb.Ballot{
+			Sequence: 99, TimestampMs: h.nowMs, RationaleBatch: announcement,
+			RationaleAcknowledgements: acknowledgements,
+		}
 		statement := ballot.Statement{Position: h.positions[id], AttemptID: id, Vote: addRationale(newEndorsement(""))}
-		h.extraBallots = append(h.extraBallots, ballot.Sign(h.Log.Committee.Scope, h.Validators[0], body, []ballot.Statement{statement}))
+		h.extraBallots = append(h.extraBallots,
+			ballot.Sign(h.Log.Committee.Scope, h.Validators[0], body, []ballot.Statement{statement}))
 		requireEqual(t, "count of durable batches", len(h.executeBlock(20).Rationales.Durable), 0)
 		h.requireDecision(h.makeDurable(batches...), committed, 0)
 	})

@@ -7,7 +7,8 @@ import (
 
 // Nobody can tell a liar's bytes from a verbose judge's, so the ledger limits what each author makes the others store.
 const (
-	// RationaleBytesPerVote is granted to each validator for each available proposal that takes votes, whatever its panel.
+	// RationaleBytesPerVote is granted to each validator for each available proposal that takes votes, whatever its
+	// panel.
 	RationaleBytesPerVote = 2 << 10
 	// MinRationaleBatchCostBytes also bounds the number of batches.
 	MinRationaleBatchCostBytes = 1 << 10
@@ -49,8 +50,9 @@ type RationaleAllowance struct {
 func (l *Ledger) GetRationaleAllowance(author int) RationaleAllowance {
 	account := &l.validators[author].rationales
 	unsealedCount := l.CountUnsealedRationaleBundles(l.log.Validators[author].GetName())
+	maxPendingCount := min(MaxPendingRationaleBatches, MaxUnsealedRationaleBatches-unsealedCount)
 	return RationaleAllowance{
-		BatchCount:     min(MaxPendingRationaleBatches, MaxUnsealedRationaleBatches-unsealedCount) - account.pendingCount,
+		BatchCount:     maxPendingCount - account.pendingCount,
 		Bytes:          maxRationaleUsageBytes - account.usageBytes,
 		ConvertedBytes: int64(l.GetOldHistory().LogSize)*convertedBytesPerEntry - account.convertedBytes,
 	}

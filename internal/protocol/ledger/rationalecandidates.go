@@ -12,12 +12,17 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// This file executes blocks of versions 4 and 5, in which holders described a bundle of rationales in their acknowledgements.
-// A bundle is a candidate from the first of those until it is durable, has no holder left, or the epoch or the version ends.
+// This file executes blocks of versions 4 and 5, in which holders described a bundle of rationales in their
+// acknowledgements.
+// A bundle is a candidate from the first of those until it is durable, has no holder left, or the epoch or the version
+// ends.
 // An author has at most one candidate per validator.
 
-// maxUnsealedRationaleBundles per author lets dispersal continue while segments await their seals.
-const maxUnsealedRationaleBundles, maxUnsealedVersion4Bundles = 8 * MaxSegmentRationaleBundles, 2 * MaxSegmentRationaleBundles
+const (
+	// maxUnsealedRationaleBundles per author lets dispersal continue while segments await their seals.
+	maxUnsealedRationaleBundles = 8 * MaxSegmentRationaleBundles
+	maxUnsealedVersion4Bundles  = 2 * MaxSegmentRationaleBundles
+)
 
 type rationaleCandidate struct {
 	bundle              *pb.RationaleBundle
@@ -28,8 +33,9 @@ func (c *rationaleCandidate) hasRoot(root []byte) bool {
 	return bytes.Equal(c.bundle.GetEncoding().GetShardRoot(), root)
 }
 
-// storedAcknowledgement is an element of pb.RationaleAcknowledgements.stored. Each validator sends one per author and second,
-// so it has only what the ledger cannot learn from the checkers, and is decoded without an allocation.
+// storedAcknowledgement is an element of pb.RationaleAcknowledgements.stored.
+// Each validator sends one per author and second, so it has only what the ledger cannot learn from the checkers, and is
+// decoded without an allocation.
 type storedAcknowledgement struct {
 	peer, number uint64
 	shardRoot    []byte
@@ -45,7 +51,8 @@ func cutStoredAcknowledgement(encoded []byte) (first storedAcknowledgement, rema
 	return storedAcknowledgement{peer, number, encoded[peerSize+numberSize : end]}, encoded[end:], true
 }
 
-// getNextRationaleNumber returns the number that an acknowledgement of the author's next bundle must have, and whether one would count.
+// getNextRationaleNumber returns the number that an acknowledgement of the author's next bundle must have, and whether
+// one would count.
 func (l *Ledger) getNextRationaleNumber(author string) (number uint64, hasCapacity bool) {
 	state := l.archive.rationales.getAuthor(author)
 	if state.lastDurable != nil {
@@ -59,7 +66,9 @@ func (l *Ledger) getNextRationaleNumber(author string) (number uint64, hasCapaci
 
 func (l *Ledger) addRationaleHolders(validator int, acknowledged *pb.RationaleAcknowledgements, peers []*pb.Validator) {
 	for _, bundle := range acknowledged.GetChecked() {
-		if IsValidRationaleEncoding(bundle.GetEncoding()) && slices.ContainsFunc(peers, func(peer *pb.Validator) bool { return peer.GetName() == bundle.GetAuthor() }) {
+		if IsValidRationaleEncoding(bundle.GetEncoding()) && slices.ContainsFunc(peers, func(peer *pb.Validator) bool {
+			return peer.GetName() == bundle.GetAuthor()
+		}) {
 			l.addRationaleHolder(validator, bundle.GetAuthor(), bundle.GetNumber(), bundle.GetEncoding().GetShardRoot(), bundle)
 		}
 	}

@@ -14,13 +14,15 @@ import (
 const (
 	// MaxRationaleBundleBytes bounds the packed size of a bundle of rationales.
 	MaxRationaleBundleBytes = 2 << 20
-	// MaxSegmentRationaleBundles bundles of one author end a segment before version 6. It is part of the archive's format.
+	// MaxSegmentRationaleBundles bundles of one author end a segment before version 6.
+	// It is part of the archive's format.
 	MaxSegmentRationaleBundles = 256
 	// firstAcknowledgementField is the lowest field number of pb.RationaleAcknowledgements.
 	firstAcknowledgementField = 100
 )
 
-// rationaleState lists the durable bundles of rationales until a segment has sealed them, and tracks the conversion of older texts.
+// rationaleState lists the durable bundles of rationales until a segment has sealed them, and tracks the conversion of
+// older texts.
 type rationaleState struct {
 	authors map[string]*rationaleAuthor
 	// unsealed is in ascending order of height. Its elements are never modified.
@@ -62,7 +64,8 @@ func (l *Ledger) CountUnsealedRationaleBundles(author string) int {
 	return l.archive.rationales.getAuthor(author).unsealedCount
 }
 
-// ListPendingRationaleRoots returns the shard roots of the pending batches, and of the candidates that count on the validator's shard.
+// ListPendingRationaleRoots returns the shard roots of the pending batches, and of the candidates that count on the
+// validator's shard.
 func (l *Ledger) ListPendingRationaleRoots(validator int) (roots []signing.Digest) {
 	for pending := range l.ListPendingRationales() {
 		roots = append(roots, pending.ShardRoot)
@@ -185,7 +188,9 @@ func restoreRationaleState(state *pb.RationaleState, bitmaps *bitmapDecoder) rat
 	s := rationaleState{
 		unsealed: slices.Clip(state.GetUnsealed()), firstHeight: state.GetFirstHeight(), convertedNames: state.GetConvertedValidators(),
 		sealedEndHeight: state.GetSealedEndHeight(),
-		old:             OldHistory{LogSize: state.GetOldLogSize(), IsFinal: state != nil && !state.GetHasOldProposals()},
+		old: OldHistory{
+			LogSize: state.GetOldLogSize(), IsFinal: state != nil && !state.GetHasOldProposals(),
+		},
 	}
 	for _, saved := range state.GetAuthors() {
 		author := s.ensureAuthor(saved.GetName())

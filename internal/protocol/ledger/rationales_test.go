@@ -15,7 +15,8 @@ import (
 
 // appendStoredAcknowledgement appends that of a bundle whose author has the index peer in genesis.Log.ListPeers.
 func appendStoredAcknowledgement(encoded []byte, peer int, bundle *pb.RationaleBundle) []byte {
-	return append(binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(peer)), bundle.GetNumber()), bundle.GetEncoding().GetShardRoot()...)
+	return append(binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(peer)), bundle.GetNumber()),
+		bundle.GetEncoding().GetShardRoot()...)
 }
 
 func (h *harness) newRationaleBundle(author int, number uint64, content string) *pb.RationaleBundle {

@@ -202,7 +202,8 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 			OrderedAtLedgerTimeMs: validator.orderedAtMs, OrderedAtSteadyClockMs: validator.orderedAtSteadyMs,
 			ClockBehind: validator.isBehind, VoteLatencySumMs: validator.voteLatencySumMs, WideningUsage: validator.wideningUsage,
 			ActionPrefix: validator.actionPrefix, RationaleSequence: validator.rationales.sequence,
-			RationaleUsageBytes: validator.rationales.usageBytes, ConvertedRationaleBytes: validator.rationales.convertedBytes,
+			RationaleUsageBytes:     validator.rationales.usageBytes,
+			ConvertedRationaleBytes: validator.rationales.convertedBytes,
 		})
 	}
 	return state

@@ -11,7 +11,8 @@ import (
 const (
 	// typicalRowsBytes holds the citation rows of most proposals.
 	typicalRowsBytes = 256
-	// preloadCount proposals fit in the first-level cache. With slow judges, a block changes thousands by one vote each.
+	// preloadCount proposals fit in the first-level cache.
+	// With slow judges, a block changes thousands by one vote each.
 	preloadCount = 32
 )
 
@@ -32,6 +33,10 @@ type blockStatements struct {
 type proposalVotes struct {
 	proposal           *proposal
 	voteCount, voteEnd uint32
+}
+
+func newBlockStatements() blockStatements {
+	return blockStatements{statementColumns: statementColumns{verifiedGroups: map[signing.Digest][]uint32{}}}
 }
 
 // transposeStatements replaces the columns with those of the batch's validly signed ballots.
@@ -125,7 +130,8 @@ func (s *blockStatements) preloadVotes(indexes []uint32) {
 	s.preloadedSum = sum
 }
 
-// applyColumn applies a column's acknowledgements, and adds its votes to those on other positions and attempts of its proposal.
+// applyColumn applies a column's acknowledgements, and adds its votes to those on other positions and attempts of its
+// proposal.
 func (s *blockStatements) applyColumn(column *statementColumn) {
 	attempt, p := column.attempt, column.attempt.proposal
 	if !column.storedBy.IsEmpty() || !column.checkedBy.IsEmpty() {
@@ -215,7 +221,8 @@ func (l *Ledger) applyItemlessConfirmations(p *proposal, indexes []uint32) {
 		validator := int(s.votes[index].validator)
 		for _, confirmation := range s.index.GetConfirmations(&s.votes[index].IndexedVote) {
 			if rejecter, isRefutation := s.index.ParseRefutation(confirmation); isRefutation {
-				refutations = mergeRefutation(refutations, refutation{rejecter: rejecter, refutedBy: validatorset.New(validator)})
+				added := refutation{rejecter: rejecter, refutedBy: validatorset.New(validator)}
+				refutations = mergeRefutation(refutations, added)
 			} else if s.index.IsRetryNotice(confirmation) {
 				retryNotices.Add(validator)
 			} else if s.index.IsFailureNotice(confirmation) {

@@ -37,7 +37,8 @@ func (s *rationaleState) appendToBucket(durable *pb.RationaleBundle) {
 	w.WriteUint64(2, durable.GetNumber())
 	writeEncoding(&w, 3, durable.GetEncoding())
 	if durable.GetHeights() != nil {
-		w.Encoded = protowire.AppendBytes(protowire.AppendTag(w.Encoded, 4, protowire.BytesType), signing.Marshal(durable.GetHeights()))
+		w.Encoded = protowire.AppendBytes(protowire.AppendTag(w.Encoded, 4, protowire.BytesType),
+			signing.Marshal(durable.GetHeights()))
 	}
 	w.WriteUint64(5, uint64(durable.GetCreatedAtMs()))
 	w.WriteUint64(6, durable.GetEpoch())

@@ -41,7 +41,8 @@ func (d *domain) listVariantAttempts(source *pb.Proposal, hasStandingApproval bo
 	return attempts
 }
 
-// listPendingVariantKeys returns the keys under which a proposal holds an attempt. Any later attempt may turn out to have a standing approval.
+// listPendingVariantKeys returns the keys under which a proposal holds an attempt.
+// Any later attempt may turn out to have a standing approval.
 func (d *domain) listPendingVariantKeys(source *pb.Proposal) (keys []signing.Digest) {
 	for _, attempts := range slices.Concat(d.listVariantAttempts(source, true), d.listVariantAttempts(source, false)) {
 		if !slices.Contains(keys, attempts.key) {

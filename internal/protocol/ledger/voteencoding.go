@@ -45,10 +45,13 @@ func (v *verdicts) writeVerdicts(w *wire.Writer) {
 }
 
 func decodeVerdicts(table *pb.VoteTable, bitmaps *bitmapDecoder) verdicts {
-	v := verdicts{endorsedBy: bitmaps.decodeSet(table.GetEndorsedBy()), rejectedBy: bitmaps.decodeSet(table.GetRejectedBy())}
+	v := verdicts{
+		endorsedBy: bitmaps.decodeSet(table.GetEndorsedBy()), rejectedBy: bitmaps.decodeSet(table.GetRejectedBy()),
+	}
 	for _, row := range table.GetAbstentions() {
 		v.abstentions = append(v.abstentions, abstention{
-			reason: row.GetReason(), missingObligation: row.GetMissingObligation(), validators: bitmaps.decodeSet(row.GetValidators()),
+			reason: row.GetReason(), missingObligation: row.GetMissingObligation(),
+			validators: bitmaps.decodeSet(row.GetValidators()),
 		})
 	}
 	return v

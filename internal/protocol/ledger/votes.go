@@ -46,7 +46,8 @@ func (a abstention) isJudgeFailure() bool {
 
 // applyVote applies the vote and the confirmations of a statement, and reports whether they can affect the
 // proposal's evaluation.
-func (t *voteTable) applyVote(vote *columnVote, index *ballot.Index, cache *rowCache, hasFurtherObjections bool) (isChanged bool) {
+func (t *voteTable) applyVote(vote *columnVote, index *ballot.Index, cache *rowCache,
+	hasFurtherObjections bool) (isChanged bool) {
 	validator := int(vote.validator)
 	if t.excluded.Contains(validator) {
 		return false
@@ -59,7 +60,8 @@ func (t *voteTable) applyVote(vote *columnVote, index *ballot.Index, cache *rowC
 		isChanged = t.applyAbstention(vote)
 	default:
 		citations := index.GetCitations(&vote.IndexedVote)
-		if (hasFurtherObjections || verdict == pb.Verdict_VERDICT_ENDORSE || len(citations) == 1) && t.hasValidForm(verdict, citations) {
+		if (hasFurtherObjections || verdict == pb.Verdict_VERDICT_ENDORSE || len(citations) == 1) &&
+			t.hasValidForm(verdict, citations) {
 			t.addCitations(validator, citations, index, cache)
 			isChanged = t.applyVerdict(validator, verdict, vote.ordinal)
 		}
@@ -156,7 +158,8 @@ func (t *voteTable) applyAbstention(vote *columnVote) (isChanged bool) {
 	}
 	if index := latest.findAbstention(validator); index >= 0 {
 		if first := &latest.abstentions[index]; !isAwaitingJudge(first.reason) || isAwaitingJudge(reason) {
-			return first.reason == reason && first.missingObligation == missingObligation && t.repeatVote(validator, vote.ordinal)
+			return first.reason == reason && first.missingObligation == missingObligation &&
+				t.repeatVote(validator, vote.ordinal)
 		}
 	}
 	if t.deferred.removeVote(validator); vote.ordinal != 0 {
@@ -170,7 +173,9 @@ func (t *voteTable) applyAbstention(vote *columnVote) (isChanged bool) {
 
 func (v *verdicts) setAbstention(validator int, reason pb.AbstentionReason, missingObligation uint32) {
 	v.removeAbstention(validator)
-	index := slices.IndexFunc(v.abstentions, func(a abstention) bool { return a.reason == reason && a.missingObligation == missingObligation })
+	index := slices.IndexFunc(v.abstentions, func(a abstention) bool {
+		return a.reason == reason && a.missingObligation == missingObligation
+	})
 	if index < 0 {
 		index = len(v.abstentions)
 		v.abstentions = append(v.abstentions, abstention{reason: reason, missingObligation: missingObligation})
@@ -230,14 +235,16 @@ func (t *voteTable) findValidVoters() (endorsers, rejecters validatorset.Set) {
 	return t.findValidVotersWithout(t.deferred.getFinalVoters())
 }
 
-// findValidVotersWithout equals policy.FindValidVoters, because applyVote takes only endorsements with one citation per obligation.
+// findValidVotersWithout equals policy.FindValidVoters, because applyVote takes only endorsements with one citation per
+// obligation.
 // It decodes a row only if that makes an endorser invalid or a rejecter valid, which few rows do.
 func (t *voteTable) findValidVotersWithout(omitted validatorset.Set) (endorsers, rejecters validatorset.Set) {
 	endorsers = t.endorsedBy.Union(t.deferred.endorsedBy)
 	for start := 0; start < len(t.rows); {
 		row := t.getRow(start)
 		start += len(row)
-		isConfirmed, isRejection := row.countSupporters(&omitted) > t.byzantineCount, row.getKey().getVerdict() == pb.Verdict_VERDICT_REJECT
+		isConfirmed := row.countSupporters(&omitted) > t.byzantineCount
+		isRejection := row.getKey().getVerdict() == pb.Verdict_VERDICT_REJECT
 		if isConfirmed != isRejection {
 			continue
 		}
@@ -251,8 +258,8 @@ func (t *voteTable) findValidVotersWithout(omitted validatorset.Set) (endorsers,
 	return endorsers.Subtract(omitted), rejecters.Subtract(omitted)
 }
 
-// hasDissent reports whether an ordered rejection is valid, or whether so many validators have answered without an endorsement
-// that one of them is honest. An abstention counts, because it can keep a lineage below its minimum.
+// hasDissent reports whether an ordered rejection is valid, or whether so many validators have answered without an
+// endorsement that one of them is honest. An abstention counts, because it can keep a lineage below its minimum.
 func (t *voteTable) hasDissent() bool {
 	_, rejecters := t.findValidVotersWithout(validatorset.Set{})
 	return !rejecters.IsEmpty() || t.getOrderedDissenters().Count() > t.byzantineCount
