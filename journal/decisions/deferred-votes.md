@@ -29,7 +29,9 @@ None of the rejected options was built, so they have reasons and no measurements
 - **Inline ciphertexts need no protection, because they are encrypted.** The key comes from the evidence, and certificates carry ballots. A proposer could have read texts without the reader role, also after a redaction.
   The signature now covers a digest in their place. That makes a second valid form of the ballot, so a block must skip it, or a leader could count the votes and drop the texts.
 - **Authors can see a deadline coming.** The votes of others can end a backlog in any block (V5-463). The deadline now waits 4 s for deferred votes, and authors predict nothing.
-- **The time of that wait can stay in the snapshot once it has no effect.** It was omitted without deferred votes and written with a deferred abstention, so a restored ledger forked. The randomized test found it in its first run.
+- **A deferred endorser still owes its verdict, like one that has not voted.** An author that loses its vote and then rejects can never repeat it. It then held a backlog open for ten deadlines, in 1 of 1,000 simulated seeds.
+  It now owes one only in the grace period after an outage.
+- **The end of the wait for deferred votes can stay in the snapshot once it has no effect.** It was omitted without deferred votes and written with a deferred abstention, so a restored ledger forked. The randomized test found it in its first run.
 - **The ballot's reader takes any field number.** It read only tags of one byte, and field 16 has two. The decoder's fuzz seeds failed at once.
 
 ## What it costs

@@ -20,7 +20,8 @@ func (l *Ledger) isInBacklog(p *proposal, tally policy.Tally) bool {
 		return false
 	}
 	behind := l.findValidatorsBehind(p, p.isInGracePeriod())
-	return l.extendsDeadline(behind, p.isInGracePeriod()) && l.wouldCommitWith(p, tally, behind)
+	return l.extendsDeadline(behind, p.isInGracePeriod()) &&
+		l.wouldCommitWith(p, tally, behind.Union(p.votes.deferred.endorsedBy))
 }
 
 // getExtendedDeadlineMs returns the vote clock's time at which the longest backlog ends.
@@ -48,7 +49,10 @@ func (l *Ledger) findValidatorsBehind(p *proposal, isInGracePeriod bool) validat
 			behind = behind.Union(row.validators.Intersect(responsive))
 		}
 	}
-	return behind.Subtract(p.votes.deferred.getDissenters())
+	if isInGracePeriod { // An author that returns may need a judge call to repeat its endorsement.
+		return behind.Subtract(p.votes.deferred.getDissenters())
+	}
+	return behind.Subtract(p.votes.deferred.getDissenters()).Subtract(p.votes.deferred.endorsedBy)
 }
 
 func (l *Ledger) wouldCommitWith(p *proposal, tally policy.Tally, furtherEndorsers validatorset.Set) bool {

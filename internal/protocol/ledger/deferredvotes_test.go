@@ -300,3 +300,26 @@ func TestLeaderCannotOrderInlineVotesWithoutTheirCiphertexts(t *testing.T) {
 	h.executeBlock(0)
 	h.requireDeferral(id, 0, pb.Verdict_VERDICT_ENDORSE, false, false)
 }
+
+// An author that has lost its vote judges again. If it then rejects, its endorsement stays deferred.
+func TestValidatorsWithDeferredVotesFormNoBacklog(t *testing.T) {
+	require.SkipIfShort(t)
+	h := newHarness(t)
+	id, startMs := h.startVoting("key", "network"), h.nowMs
+	h.queueVote(newSpan(0, 48), id, newEndorsement(""))
+	h.orderDeferred(newSpan(48, 64), id, newEndorsement(""))
+	deadlineMs := h.Log.Parameters.GetDecisionDeadlineMs()
+	h.requireDecision(h.runUntilEntry(2*deadlineMs), escalated, pb.EscalationReason_ESCALATION_REASON_DEADLINE)
+	requireEqual(t, "waiting time", h.nowMs-startMs, deadlineMs)
+}
+
+func TestBacklogCountsOnRecentDeferredEndorsements(t *testing.T) {
+	require.SkipIfShort(t)
+	h := newHarness(t)
+	id := h.startVoting("key", "network")
+	h.runFor(h.Log.Parameters.GetDecisionDeadlineMs())
+	batches := h.orderDeferred(newSpan(0, 40), id, newEndorsement(""))
+	h.runFor(1_000)
+	h.queueVote(newSpan(40, 64), id, newEndorsement(""))
+	h.requireDecision(h.makeDurable(batches...), committed, 0)
+}
