@@ -17,6 +17,7 @@
 | [V6-19](v6-19-follow-omits-escalations.md) | Closed | `escalations list --follow` never printed the escalations that its first list omitted |
 | [V6-20](v6-20-deleted-spare-segment.md) | Closed | a deleted spare segment stopped the replica |
 | [V6-30](v6-30-deleted-spare-segment.md) | Closed | the deletion of the spare segment failed a sync |
+| [V6-50](v6-50-stage-awaits-unasked-validators.md) | Closed | a stage waited for validators that nobody had asked |
 
 ## The bugs of release 0.4, and those found while fixing them
 
