@@ -97,3 +97,23 @@ with judges that make no errors. On four seeds, the next 400 ms had 1.54, 0.73, 
 
 With uneven judges on 64 VMs for 16 s, as the first run on fresh VMs, the overhead had a median of 160 ms and a p99 of 413 ms. The earlier guess about its cause was wrong: only 0.36% of the proposals were widened,
 and they were a tenth of the slowest 2%. Bursts of 100 or more had a median of 236 ms and a p99 of 511 ms, and single proposals 150 and 359 ms. Rounds took 26 ms, against 17 ms with instant judges on the same VMs later. The target of 300 ms is still missed.
+
+## Version 6: validators that are often late
+
+Once votes no longer waited for their rationales, 27% of the decisions on 64 VMs took seven blocks or more, where four suffice. Judge calls were 31.6, so the ingresses almost never started wider.
+The lag score needs three late blocks in a row, and a validator that is late in 60% of the blocks loses score on average. Hosts that lost 20% to 60% of their CPU time were such validators.
+
+The ingress now also keeps a moving average of each validator's lag, and compares it with the median. A panel must commit without those stragglers and despite three dissents, or one in a lineage that has a straggler.
+One run each at 2,000/s, on one set of hosts. The first three had the same leader, which lost 9% to 10% of its CPU time:
+
+| Variant | p50; p99, ms | Decisions after seven blocks or more | Judge calls | KB sent | Round, ms |
+|---|---|---|---|---|---|
+| Only the lag score | 241; 602 | 27% | 31.6 | 587 | 21.7 |
+| **Stragglers widen the first stage by one step** | 230; 474 | 8% | 37.4 | 667 | 21.2 |
+| The same, with only shards for stragglers and for the leader | 232; 440 | 13% | 37.0 | 661 | 21.7 |
+| Always the stage of 40, on the lag score alone; another leader | 191; 377 | 27% | 37.9 | 692 | 17.4 |
+
+- A fixed stage of 40 costs as much and leaves the share of late decisions unchanged, because it does not choose panels by their stragglers. Its latency is that of its faster leader.
+- We expected that stragglers without bundles would recover, and that a leader without them would shorten the round. The leader's CPU time fell from 45% to 40% of its host, but its round did not change, and more decisions were late:
+  the ledger still counts on a member that has no bundle. At 4,000/s those members began to pull, with 23 requests per decision. That variant needs a ledger that knows who was sent the bundle, so it was dropped.
+- The 5.8 further judge calls cost money with real models. So stragglers count only while the judges take under 250 ms.
