@@ -6,6 +6,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 )
 
 func (c *cluster) formatStoreIDKey() string {
@@ -60,6 +61,43 @@ func TestSharedObjectStorePreventsEvictionUntilEachValidatorHasItsOwn(t *testing
 	v.checkRedundancy("with separate stores", 2)
 }
 
+// V6-94: the validators read the ID at different times.
+func TestSharedObjectStoreNeverCountsTwiceWhileItsIDIsReplaced(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	v.shareFirstBucket(3)
+	v.advanceFor(6 * time.Second)
+	shared, key, isStale := v.cluster.nodes[0].bucket, v.cluster.formatStoreIDKey(), true
+	oldID := require.Value(shared.Get(key))
+	v.services[2].env.Bucket = staleObjectBucket{shared, key, oldID, &isStale}
+	require.NoError(t, shared.Delete(key))
+	for step := range 100 {
+		isStale = step < 24 // Validator 2 misses the new ID by one read.
+		v.advanceFor(250 * time.Millisecond)
+		for index, service := range v.services {
+			if redundancy := service.GetStatus().GetLeastRedundancy(); redundancy > 0 {
+				t.Fatalf("step %d: validator %d has least_redundancy %d, expected at most 0", step, index, redundancy)
+			}
+		}
+	}
+	v.checkRedundancy("with the new ID", 0)
+}
+
+// staleObjectBucket returns content for key while isStale is set.
+type staleObjectBucket struct {
+	objectstore.Bucket
+	key     string
+	content []byte
+	isStale *bool
+}
+
+func (b staleObjectBucket) Get(key string) ([]byte, error) {
+	if key == b.key && *b.isStale {
+		return b.content, nil
+	}
+	return b.Bucket.Get(key)
+}
+
 func TestCopyOfAnObjectStoreCountsOnceItsIDIsRemoved(t *testing.T) {
 	t.Parallel()
 	v := newDispersedCluster(t, 4)
@@ -75,6 +113,8 @@ func TestCopyOfAnObjectStoreCountsOnceItsIDIsRemoved(t *testing.T) {
 			require.NoError(t, nodes[1].bucket.Put(key, replacement))
 		}
 		v.advanceFor(6 * time.Second)
+		v.checkRedundancy("while the peer can still have the old ID of a shared store", 1)
+		v.advanceFor(15 * time.Second)
 		v.checkRedundancy("with a new ID", 2)
 	}
 }

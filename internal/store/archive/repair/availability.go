@@ -80,6 +80,10 @@ func (a *shardAvailability) AddReport(validator int, message *pb.Holdings) {
 
 func (a *shardAvailability) DiscardReport(validator int) { a.reports[validator] = report{} }
 
+func (a *shardAvailability) isReportedByPeer(storeID string) bool {
+	return slices.Contains(a.storeIDs[:a.env.Self], storeID) || slices.Contains(a.storeIDs[a.env.Self+1:], storeID)
+}
+
 // getLeastRedundancy returns nil until every running validator has had time to report.
 func (a *shardAvailability) getLeastRedundancy() *int32 {
 	now := a.env.Scheduler.GetElapsed()

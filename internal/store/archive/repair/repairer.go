@@ -86,7 +86,7 @@ func (r *Repairer) PublishReport(unstored format.NumberRange, missingEntries *pb
 
 // StartRepairs starts the background work that is due.
 func (r *Repairer) StartRepairs() {
-	r.identity.refreshID()
+	r.identity.refreshID(r.Availability)
 	r.Losses.loadMarkers()
 	r.watchdog.checkAnswers(r.Reconciler.inspector.getReadDuration())
 	r.Reconciler.ReconcileObjects()

@@ -22,13 +22,17 @@ const storeIDLength = 32
 //
 // The key is the same for all validators, so those that share a store read the same ID, under whatever path or URL.
 // A Bucket has no conditional write. Concurrent writers therefore agree only with the next read, which is repeated.
+//
+// Invariant: a validator that gives up an ID which a peer reports has none until that peer has read the store again.
+// Otherwise a shared store would count twice, under its old and its new ID.
 type storeIdentity struct {
 	env *environment.Environment
-	// id is empty before the first successful read. A later failure keeps it, and the probe reports that outage.
-	id        string
-	err       error
-	isReading bool
-	dueAt     time.Duration
+	// id is empty before the first successful read, and until withheldUntil. A later failure keeps it, and the probe
+	// reports that outage.
+	id                   string
+	err                  error
+	isReading            bool
+	dueAt, withheldUntil time.Duration
 }
 
 func isValidStoreID(id string) bool {
@@ -37,7 +41,7 @@ func isValidStoreID(id string) bool {
 }
 
 // refreshID starts the read that is due.
-func (s *storeIdentity) refreshID() {
+func (s *storeIdentity) refreshID(availability *shardAvailability) {
 	env, now := s.env, s.env.Scheduler.GetElapsed()
 	if s.isReading || now < s.dueAt {
 		return
@@ -48,7 +52,13 @@ func (s *storeIdentity) refreshID() {
 	env.Scheduler.RunJob(runloop.PoolArchive, func() { id, err = s.loadOrCreateID(now) }, func() {
 		delay := environment.RetryDelay
 		if err == nil {
-			s.id, s.err, delay = id, nil, ReportInterval
+			readAt := env.Scheduler.GetElapsed()
+			if s.id != "" && s.id != id && availability.isReportedByPeer(s.id) {
+				s.withheldUntil = readAt + 2*ReportInterval
+			}
+			if s.id, s.err, delay = id, nil, ReportInterval; readAt < s.withheldUntil {
+				s.id = ""
+			}
 		} else if s.id == "" {
 			if s.err == nil {
 				env.Logger.Error("no object counts until the object store has an ID", "error", err)
