@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"net/http"
 	"os"
 	"os/exec"
@@ -137,7 +138,9 @@ func prepareCommandTransport(config *Config, server ServerConfig) (func() mcp.Tr
 	}
 	return func() mcp.Transport {
 		command := exec.Command(server.Command[0], server.Command[1:]...)
-		command.Dir, command.Env, command.Stderr = config.Directory, environment, os.Stderr
+		command.Dir, command.Env = config.Directory, environment
+		// A service's default logger queues the text, so that a blocked or closed standard error stops no server.
+		command.Stderr, command.WaitDelay = log.Writer(), childDrainTimeout
 		return &childTransport{command: command, writeTimeout: convertSeconds(config.UpstreamTimeoutSeconds)}
 	}, nil
 }

@@ -6,7 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"log"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -53,8 +53,10 @@ func (s *commandSource) answerQuery(ctx context.Context, query Query) (Answer, e
 	defer cancel(nil)
 	output := &limitedOutput{cancel: cancel}
 	command := exec.CommandContext(ctx, s.programPath, s.Command[1:]...)
-	// Standard error may have credentials, so only the attestor's operator sees it.
-	command.Dir, command.Stdin, command.Stdout, command.Stderr = s.directory, bytes.NewReader(append(input, '\n')), output, os.Stderr
+	// Standard error may have credentials, so only the attestor's operator sees it. A service's default logger
+	// queues it, so that a blocked or closed standard error of the attestor fails no query.
+	command.Stdout, command.Stderr = output, log.Writer()
+	command.Dir, command.Stdin = s.directory, bytes.NewReader(append(input, '\n'))
 	command.SysProcAttr, command.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, commandWaitDelay
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	if err := command.Run(); err != nil {
