@@ -18,6 +18,10 @@
 | [V6-20](v6-20-deleted-spare-segment.md) | Closed | a deleted spare segment stopped the replica |
 | [V6-30](v6-30-deleted-spare-segment.md) | Closed | the deletion of the spare segment failed a sync |
 | [V6-50](v6-50-stage-awaits-unasked-validators.md) | Closed | a stage waited for validators that nobody had asked |
+| [V6-90](v6-90-wildcard-permits-copies.md) | Closed | a pattern of the disclosure file permitted some copies of sensitive values; also V6-91 |
+| [V6-92](v6-92-terraform-output-has-copies.md) | Closed | `plan --create` and `apply` printed the copies in Terraform's output |
+| [V6-93](v6-3-blocked-log-output.md#v6-93-the-children-of-an-attestor-or-a-gateway) | Closed | a blocked standard error stopped an attestor's commands |
+| [V6-94](v6-2-shared-store-counts-many-times.md#v6-94-a-replaced-id-counted-a-shared-store-twice) | Closed | a shared object store counted twice while its ID was replaced |
 
 ## The bugs of release 0.4, and those found while fixing them
 

@@ -33,7 +33,22 @@ A bucket has no conditional write, so validators that create the ID together dis
 - The first check of a membership change also blocked a change of parameters, which the reproduction needs. It would have blocked a key rotation too. It now applies only if a validator departs.
 - A bad sector under `store-id` kept all objects from counting for good. `TestEachKindOfFileSurvivesEachFault` found that, and a read fault now replaces the ID.
 
+## V6-94: a replaced ID counted a shared store twice
+
+A model that [tested the fix](../measurements/checks-of-the-fixes-0.6.md) deleted `store-id` in a store that three of four validators shared, as the warning advises for a copy. Two seconds later all reported a `least_redundancy` of 1 instead of 0, because only some had read the new ID.
+A validator that gives up an ID which a peer reports now has none for 10 s. All 26 samples of the same run then had 0, and `TestSharedObjectStoreNeverCountsTwiceWhileItsIDIsReplaced` fails without the wait.
+
+| Option | Result |
+|---|---|
+| Write the remembered ID again | Rejected. A copy could never get its own |
+| Report the old ID for some time | Rejected. The validators would still switch at different times |
+| Let each reader treat the new ID as the old one for some time | Not built. `status` and the handover keep no state |
+
+A copy now counts 10 s later, and `TestCopyOfAnObjectStoreCountsOnceItsIDIsRemoved` checks both times.
+
 ## What it does not cover
+
+A validator that starts just after the ID was deleted has no old ID to give up, so its store can count twice for up to 5 s. This is from the code, and was not run.
 
 Directories of one disk, and prefixes of one bucket, count as separate stores. Local clusters rely on that. With `f` = 0, eviction goes on into a shared store, and `status` only warns.
 

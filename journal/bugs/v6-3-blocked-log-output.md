@@ -23,6 +23,12 @@ The loop wrote its records synchronously, and every validator logs `entered term
 | Wait at an exit until the queue is written | Rejected. A blocked pipe would prevent the restart. It waits 1 s, keeps the last 16 KiB, and waits 2 s more |
 | `signal.Ignore(SIGPIPE)` | Rejected, because child processes inherit it. `signal.Notify` has the same effect on writes |
 
+## V6-93: the children of an attestor or a gateway
+
+A model that [tested the fix](../measurements/checks-of-the-fixes-0.6.md) gave an attestor a command source that prints one line to standard error. With a full pipe the query timed out, and with a closed one the command died of SIGPIPE.
+The command had inherited the descriptor, as did a gateway's MCP server. Both now write to the default logger, and so to the queue, and the same two runs commit. The gateway was not run with a blocked pipe.
+`TestStandardErrorOfACommandGoesToTheDefaultLogger` and `TestStandardErrorOfAChildGoesToTheDefaultLogger` fail without that.
+
 ## What it does not cover
 
 The Go runtime writes the report of a crash directly. With a blocked pipe, a crashed process therefore stays until `/livez` has it killed. Records that are still queued at a crash are lost.
