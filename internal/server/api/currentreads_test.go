@@ -121,14 +121,15 @@ func TestLaggingValidatorGivesARevokedKeyNoEarlierReceipt(t *testing.T) {
 	c := startCluster(t, 4)
 	proposer, request := c.newClient(t, "proposer", c.endpoints...), c.newRequest(0, workload.Valid)
 	c.waitForEntryEverywhere(t, require.Value(proposer.Submit(c.ctx, request)).Index)
-	submitter, retry := connectAs(t, "proposer", c.endpoints[staleIndex]), require.Value(proposer.SignRequest(request, false))
+	leaderName := require.Value(c.client.GetStatus(c.ctx, 0)).GetLeader()
+	leader := uint32(slices.IndexFunc(c.Log.Validators, func(v *pb.Validator) bool { return v.GetName() == leaderName }))
+	lagging := int(leader+3) % 4
+	submitter, retry := connectAs(t, "proposer", c.endpoints[lagging]), require.Value(proposer.SignRequest(request, false))
 	if require.Value(submitter.Submit(c.ctx, retry)).GetCertificate() == nil {
 		t.Fatal("the retry of a registered key has no certificate")
 	}
-	leaderName := require.Value(submitter.GetStatus(c.ctx, &pb.GetStatusRequest{})).GetLeader()
-	leader := uint32(slices.IndexFunc(c.Log.Validators, func(v *pb.Validator) bool { return v.GetName() == leaderName }))
-	require.NoError(t, c.client.SetFaults(c.ctx, staleIndex, &pb.Faults{BlockedPeers: []uint32{leader}}))
-	c.client = c.newClient(t, genesistest.ClientName, c.endpoints[:staleIndex]...)
+	require.NoError(t, c.client.SetFaults(c.ctx, lagging, &pb.Faults{BlockedPeers: []uint32{leader}}))
+	c.client = c.newClient(t, genesistest.ClientName, slices.Delete(slices.Clone(c.endpoints), lagging, lagging+1)...)
 	c.applyOperations(newRegistration("proposer", "other-key", pb.Role_ROLE_PROPOSER))
 	_, err := submitter.Submit(c.ctx, retry)
 	if err == nil {
