@@ -33,7 +33,7 @@ A connection has no key before its handshake. Those are grouped by host, keep a 
 
 ## What it does not cover
 
-Silent connections slow the acceptance of others to the limit per 0.5 s, which is 32,768 a second by default. The listeners of the gateway and the attestor have no limit.
+Silent connections slow the acceptance of others to the limit per 0.5 s, which is 32,768 a second by default. The monitoring port has a small limit: after a burst of 1,100 incomplete requests, `/livez` [took 16.9 s](../measurements/checks-of-the-fixes-0.6.md), which can fail a liveness probe. The listeners of the gateway and the attestor have no limit.
 
 ## Cost
 

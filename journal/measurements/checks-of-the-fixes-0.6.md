@@ -1,7 +1,7 @@
 # Checks of the fixes of release 0.6
 
 A model that wrote none of these fixes tried to get past them with the real binary, following the manual. It also read the code to choose its inputs.
-All runs used loopback on three shared cores, with four validators unless stated, and each was made once. So `f` was 0 in all but the run of `report`.
+All runs used loopback on three shared cores, with four validators unless stated, and each was made once. No validator lied.
 
 ## What did not hold
 
@@ -15,7 +15,7 @@ All runs used loopback on three shared cores, with four validators unless stated
 | V5-200 | The new `status` with validators of 0.5 | It said that deletions cannot commit, just after one had committed with its backup in its own store | Fixed, and run again |
 | Upgrade steps | The new `governance apply --votes` with validators of 0.5, in the changelog's order | "signature of operator is invalid" | The error names the versions. The steps name the old command |
 | Upgrade steps | `[[store]]` for an attestor of 0.5 | It did not start: unknown key | The steps were corrected |
-| V6-4 | 1,100 connections with an incomplete request on each monitoring port | One request for `/livez` got no answer in 5 s. Proposals committed | Open. Acceptance slows down at the limit, and the duration was not measured |
+| V6-4 | 1,100 connections with an incomplete request on each monitoring port | `/livez` got no answer in 5 s. In a second run, the first request took 16.9 s and the next two no time. Proposals committed | Open. At its limit the port accepts slowly, so a probe waits behind the burst |
 
 ## What held
 
@@ -33,7 +33,8 @@ OpenTofu 1.11 and the AWS provider 6.46 planned 29 configurations against a loca
 - Without a file, `submit` and `apply` added no entry.
 - Copies were refused, and not printed, in names, instance and module keys, keys with escapes, protocols, group IDs, CIDRs, actions, effects, expiries, principals' keys, foreign accounts and a deferred write.
 - Copies in deleted objects, a previous address, a URL with a query, a statement ID and a provisioner reached no change.
-- Neither the log's JSON, the validators' directories nor the workspaces had the marker. The same search found a permitted value in four of the validators' files. No `apply` in these runs reached a write, so claims and results were checked only by reading the code.
+- Neither the log's JSON, the validators' directories nor the workspaces had the marker. The same search found a permitted value in four of the validators' files.
+- With the fixes, one plan went through an approval and `apply`, and another through an approval, `gate` and `record`. Both deleted a policy whose role was marked. No output and none of the nine entries, with their claims and results, had the marker.
 - A role's name that was cut from a sensitive ARN is printed as a missing line without a warning, as the manual says.
 - The file gave the same result with a BOM, CRLF, trailing spaces, tabs, UTF-16, no final line break, repeated content and single brackets. Twelve malformed files each got an error with a line number, among them a BOM or UTF-16 appended in the middle. An empty one printed the missing lines.
 
