@@ -29,6 +29,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Rounds under light load, and the idle log](decisions/round-pacing.md) (largely [replaced](decisions/round-waits.md))
 - [The waits in a round](decisions/round-waits.md)
 - [Short rounds on separate machines](decisions/short-rounds.md)
+- [Taking execution out of the round](decisions/execution-on-arrival.md)
 - [Verdicts leave one round before finality](decisions/irrevocable-blocks.md)
 - [One signature for a ballot and a block vote](decisions/shared-signatures.md)
 - [Sending blocks](decisions/block-dissemination.md)
@@ -47,6 +48,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [CPU time in the ledger](decisions/cpu-ledger.md)
 - [Execution outside the loop](decisions/execution.md)
 - [Tallies, the backlog and snapshots](decisions/tallies-and-snapshots.md)
+- [Tallying in place](decisions/tally-in-place.md)
 - [Statement groups and full certificates](decisions/statement-groups.md)
 - [The ledger's state in a long run, and its cost per decision](decisions/ledger-state-and-rollback.md)
 - [Late retries and answers of absence](decisions/late-retries.md) (largely [replaced](decisions/retry-bound.md))
@@ -54,6 +56,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Wrong dates, old data and backups](decisions/old-dates-and-backups.md)
 - [When a validator may call its judge](decisions/judging-after-admission.md)
 - [When a verdict may leave its validator](decisions/verdict-release.md)
+- [Ordering a vote before its rationale is durable](decisions/deferred-votes.md)
 
 ### Thresholds and calibration
 
@@ -80,6 +83,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Committing without a zone](decisions/zones.md)
 - [An agent only judges](decisions/agents-only-judge.md)
 - [Memory of judge calls in progress](decisions/memory-of-judge-calls.md)
+- [Unpacking a bundle once for a slow judge](decisions/unpack-once.md)
 
 ### Policies and claims
 
@@ -89,6 +93,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Omitted evidence, and outcomes that tell the truth](decisions/omitted-evidence.md)
 - [Variants of the changes that the log knows to be harmful](decisions/variants-of-known-harm.md)
 - [Revision 4 of the shipped policies](decisions/policies-revision-4.md)
+- [The attestor states the stores of a resource and its backup](decisions/stated-stores.md)
 - [A fast path for policies](decisions/policy-fast-path.md)
 - [The secret scan's work is linear](decisions/linear-secret-scan.md)
 
@@ -99,7 +104,9 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [The batch or the proposal as the unit of coding](decisions/coding-unit.md)
 - [CPU time on the evidence path](decisions/cpu-evidence.md)
 - [The evidence path with a rationale on every vote](decisions/evidence-path.md)
-- [Rationales as bundles](decisions/rationale-bundles.md)
+- [Rationales as bundles](decisions/rationale-bundles.md) (its dispersal is [replaced](decisions/ordered-rationale-batches.md))
+- [The author and the holder of ordered batches](decisions/ordered-rationale-batches.md)
+- [Storing and reading many small batches of rationales](decisions/storage-of-small-batches.md)
 - [Peer transport](decisions/transport.md)
 - [Batching small messages](decisions/batching.md)
 - [Bytes per decision](decisions/bytes-per-decision.md)
@@ -158,6 +165,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Exemptions for ordinary plans](decisions/exemptions.md)
 - [A plan's unknown values are errors, and only listed attributes are logged](decisions/terraform-unknown-values.md)
 - [Unmarked copies of sensitive values are found by value](decisions/terraform-sensitive-copies.md)
+- [A reviewed file lists what a Terraform plan may log](decisions/terraform-disclosure-file.md)
 - [Restrictions on unmapped and exempt Terraform changes](decisions/terraform-affected-names.md)
 - [Decisions during the application of a plan](decisions/terraform-apply.md)
 - [The gateway](decisions/gateway.md)

@@ -809,7 +809,7 @@ var File_declog_v1_rationale_proto protoreflect.FileDescriptor
 
 const file_declog_v1_rationale_proto_rawDesc = "" +
 	"\n" +
-	"\x19declog/v1/rationale.proto\x12\tdeclog.v1\x1a\x18declog/v1/evidence.proto\x1a\x18declog/v1/proposal.proto\x1a\x16declog/v1/repair.proto\"\xfb\x01\n" +
+	"\x19declog/v1/rationale.proto\x12\tdeclog.v1\x1a\x18declog/v1/proposal.proto\x1a\x16declog/v1/repair.proto\"\xfb\x01\n" +
 	"\x0fRationaleBundle\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\tR\x06author\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12/\n" +
@@ -936,7 +936,6 @@ func file_declog_v1_rationale_proto_init() {
 	if File_declog_v1_rationale_proto != nil {
 		return
 	}
-	file_declog_v1_evidence_proto_init()
 	file_declog_v1_proposal_proto_init()
 	file_declog_v1_repair_proto_init()
 	file_declog_v1_rationale_proto_msgTypes[2].OneofWrappers = []any{}
