@@ -53,7 +53,7 @@ OpenTofu 1.11 and the AWS provider 6.46 planned 29 configurations against a loca
 
 ### L31, V5-12 and V5-442
 
-- `verify` exits with 11 for the waived commit of the saved cluster of 0.4, as a receipt, as a full certificate and with `--json`. The flag gives 0. `get` and `explain` exit with 0, and say that no signature proves the waiver. `cli.js` was not run, and the gate refused that commit for its age first.
+- `verify` exits with 11 for the waived commit of the saved cluster of 0.4, as a receipt, as a full certificate and with `--json`. The flag gives 0. `get` and `explain` exit with 0, and say that no signature proves the waiver. `cli.js` also gives 11 and 0. The gate refused that commit for its age first.
 - That cluster's profile escalated a valid change, also after a suspension and a resumption.
 - A draw of 0.5 selected nothing, and the old command could make no new one. A wrong or missing secret was an error, and one with a BOM and CRLF gave the same sample. The log did not have the secret.
 - V5-490 was still open, and was not tried.
