@@ -49,6 +49,8 @@ The third change shows no gain here. It was kept because that function had 6% of
 
 ## What stands in the way
 
-Decoding, the stateless checks and both stages now take 27 us per proposal with fast judges, or 1.7 CPU-ms over 64 validators on this host, without signatures. The VMs needed about three times as long as this host for release 0.5, and were not measured again.
+Decoding, the stateless checks and both stages now take 27 us per proposal with fast judges, or 1.7 CPU-ms over 64 validators on this host, without signatures.
+On 64 VMs at 2,000/s, `Execute` fell from 10.6% to 8.3% of the followers' CPU time, and `Prepare` from 2.4% to 1.3%. At 4,000/s they fell from 16.3% to 8.8%, and from 4.6% to 1.8%.
+Those are single profiles, with other changes between them. At 43 CPU-ms per decision, the two stages still take about 4 CPU-ms there, **twice the floor of 2**.
 The profile is flat. In `Execute`, the entry's encoding and hashes take a sixth, admission an eighth, and the tally a sixth. Five maps by digest cost one cache miss each at the admission and again at the end.
 A burst is still executed by one core. Encoding and hashing entries beside the evaluation could gain at most that sixth, and was not built.
