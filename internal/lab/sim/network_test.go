@@ -13,6 +13,8 @@ type network struct {
 	baseLatency time.Duration
 	// encodesMessages gives each receiver a decoded copy. Otherwise all share the sender's message, which costs less.
 	encodesMessages bool
+	// relays is nil unless the scenario has called useRelays.
+	relays *relayNetwork
 	// links is indexed by the sending and the receiving node.
 	links [][]link
 	// dropsMessage, if not nil, is called for each message that a link would deliver.
@@ -33,21 +35,36 @@ type link struct {
 }
 
 func (p *process) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
-	if p.observeSend(message) {
-		encoded := p.sentStream.EncodeMessage(message)
-		for _, receiver := range p.nodes {
-			if receiver.process != nil {
-				p.transmit(receiver, lane, message, encoded)
-			}
-		}
+	switch {
+	case !p.observeSend(message):
+	case p.network.relays != nil:
+		p.getRelay().Broadcast(lane, message)
+	default:
+		p.transmitToAll(lane, message, p.sentStream.EncodeMessage(message))
 	}
 }
 
 func (p *process) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
-	if p.observeSend(message) {
-		for _, receiver := range p.nodesByValidator[getMemberNumber(p.peers[peer])] {
-			p.transmit(receiver, lane, message, message)
+	switch {
+	case !p.observeSend(message):
+	case p.network.relays != nil:
+		p.getRelay().Send(peer, lane, message)
+	default:
+		p.transmitToPeer(peer, lane, message)
+	}
+}
+
+func (p *process) transmitToAll(lane runloop.Lane, message, onWire *pb.PeerMessage) {
+	for _, receiver := range p.nodes {
+		if receiver.process != nil {
+			p.transmit(receiver, lane, message, onWire)
 		}
+	}
+}
+
+func (p *process) transmitToPeer(peer int, lane runloop.Lane, message *pb.PeerMessage) {
+	for _, receiver := range p.nodesByValidator[getMemberNumber(p.peers[peer])] {
+		p.transmit(receiver, lane, message, message)
 	}
 }
 
@@ -83,9 +100,13 @@ func (p *process) transmit(receiver *node, lane runloop.Lane, message, onWire *p
 		if p.tracesMessages {
 			p.tracef("%v -> %v: %s", p, receiver, describeMessage(message))
 		}
-		if decoded := target.receivedStreams[p.self].DecodeMessage(onWire); decoded != nil && decoded.GetPayloadPart() == nil {
+		author, received := p.self, onWire
+		if conditions.relays != nil {
+			author, received = target.getRelay().ReceiveMessage(author, received)
+		}
+		if decoded := target.receivedStreams[author].DecodeMessage(received); decoded != nil && decoded.GetPayloadPart() == nil {
 			target.chargeReception(lane, decoded)
-			target.handler.HandleMessage(p.self, decoded)
+			target.handler.HandleMessage(author, decoded)
 		}
 	}
 	route.lastArrivalAt[lane] = max(route.lastArrivalAt[lane], p.now+queueingDelay+route.latency+p.drawDuration(conditions.baseLatency/2, conditions.baseLatency))

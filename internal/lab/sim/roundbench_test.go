@@ -15,6 +15,8 @@ import (
 
 var benchmarkSyncTime = flag.Duration("sim.sync-time", 2400*time.Microsecond, "median of the log-normal sync times in BenchmarkRounds")
 
+var benchmarkUsesRelays = flag.Bool("sim.relays", true, "lets the leader of BenchmarkRounds send through relays")
+
 // BenchmarkRounds reports simulated times and the leader's traffic for 64 validators with the links of separate machines.
 func BenchmarkRounds(b *testing.B) {
 	const ingressCount = 25
@@ -26,17 +28,17 @@ func BenchmarkRounds(b *testing.B) {
 				leader := s.getLeader(s.getTerm())
 				ingresses := s.listOthers([]*node{leader})[len(s.nodes)-1-ingressCount:]
 				s.measureLatencies(ingresses, 50*time.Millisecond, time.Second)
-				blockCount, payloadBytes, sentBytes := 0, 0, leader.process.usage.sentBytes
-				s.network.dropsMessage = func(message *pb.PeerMessage) bool {
-					if proposal := message.GetConsensus().GetProposal(); proposal != nil {
-						blockCount, payloadBytes = blockCount+1, payloadBytes+proto.Size(proposal)
-					}
-					return false
-				}
+				height, sentBytes := leader.process.replica.GetStatus().GetHeight(), leader.process.usage.sentBytes
 				latencies := s.measureLatencies(ingresses, time.Second/rate, time.Duration(1+regionCount)*400*time.Millisecond)
 				b.ReportMetric(float64(latencies[len(latencies)/2].Milliseconds()), "p50-ms")
 				b.ReportMetric(float64(latencies[len(latencies)*99/100].Milliseconds()), "p99-ms")
-				b.ReportMetric(float64(payloadBytes/blockCount), "B/block")
+				blockCount, blockBytes := 0, 0
+				for _, block := range s.checker.blocks {
+					if block.GetHeader().GetHeight() > height {
+						blockCount, blockBytes = blockCount+1, blockBytes+proto.Size(block.Block)
+					}
+				}
+				b.ReportMetric(float64(blockBytes/blockCount), "B/block")
 				b.ReportMetric(float64((leader.process.usage.sentBytes-sentBytes)/len(latencies)), "leader-B/decision")
 				if testing.Verbose() {
 					s.printSteps()
@@ -49,7 +51,9 @@ func BenchmarkRounds(b *testing.B) {
 func (s *simulation) startRegions(regionCount int, roundTrip time.Duration) {
 	s.durabilityCheckRate = 0
 	s.startCluster(committee{validatorCount: 64, byzantineCount: 5, hasPanels: true, hasShippedPolicies: true, snapshotInterval: 512, blockIntervalMs: 10})
-	s.modelSeparateMachines()
+	if s.modelSeparateMachines(); *benchmarkUsesRelays {
+		s.useRelays()
+	}
 	for _, sender := range s.nodes {
 		for _, receiver := range s.nodes {
 			if sender.index%regionCount != receiver.index%regionCount {

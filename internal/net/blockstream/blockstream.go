@@ -85,7 +85,10 @@ func replaceBlock(proposal *pb.BlockProposal, block *pb.Block) *pb.BlockProposal
 func FindCertificate(message *pb.PeerMessage) *pb.QuorumCertificate {
 	return cmp.Or(
 		message.GetConsensus().GetUpdate().GetCertificates().GetHighestCertificate(),
-		message.GetConsensus().GetProposal().GetBlock().GetParentCertificate(),
-		message.GetAbbreviatedProposal().GetProposal().GetBlock().GetParentCertificate(),
+		findProposal(message).GetBlock().GetParentCertificate(),
 	)
+}
+
+func findProposal(message *pb.PeerMessage) *pb.BlockProposal {
+	return cmp.Or(message.GetConsensus().GetProposal(), message.GetAbbreviatedProposal().GetProposal())
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/runloop"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const (
@@ -105,7 +104,7 @@ func (c *connection) checkSilence() {
 	}
 }
 
-func (c *connection) readFrames(handler Handler, inspectMessage func(int, *pb.PeerMessage), maxFrameBytes int) error {
+func (c *connection) readFrames(handler Handler, inspectMessage MessageInspector, maxFrameBytes int) error {
 	c.reader.source, c.reader.maxFrameBytes = c.tlsConn, maxFrameBytes
 	for {
 		message, size, err := c.reader.readMessage()
@@ -115,13 +114,16 @@ func (c *connection) readFrames(handler Handler, inspectMessage func(int, *pb.Pe
 		if c.owesAnswer.Store(true); size > bufferBytes {
 			c.busyUntil.Store(int64(c.loop.GetElapsed() + bulkIdleTimeout))
 		}
+		author := c.peer
 		if inspectMessage != nil {
-			inspectMessage(c.peer, message)
+			if author, message = inspectMessage(c.peer, message); message == nil {
+				continue
+			}
 		}
 		cost := int64(size + frameOverheadBytes)
 		c.unhandledBytes.Add(cost)
 		c.loop.Post(c.lane, func() {
-			handler.HandleMessage(c.peer, message)
+			handler.HandleMessage(author, message)
 			if c.unhandledBytes.Add(-cost)+cost >= maxUnhandledBytes {
 				notify(c.handled)
 			}

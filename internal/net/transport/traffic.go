@@ -69,7 +69,7 @@ func classifyMessage(message *pb.PeerMessage) trafficKind {
 			return trafficBallot
 		}
 		return trafficConsensus
-	case *pb.PeerMessage_PayloadPart, *pb.PeerMessage_AbbreviatedProposal:
+	case *pb.PeerMessage_PayloadPart, *pb.PeerMessage_AbbreviatedProposal, *pb.PeerMessage_Relayed:
 		return trafficBlock
 	case *pb.PeerMessage_Ballot, *pb.PeerMessage_OverdueBallot:
 		return trafficBallot

@@ -42,6 +42,9 @@ type Handler interface {
 	HandleDisconnect(peer int)
 }
 
+// MessageInspector returns the message to handle and its author, or nil. It may call Transport.Send.
+type MessageInspector func(peer int, message *pb.PeerMessage) (author int, handled *pb.PeerMessage)
+
 // Peer is a validator. Only the holder of PublicKey's private key can connect as it.
 type Peer struct {
 	Name      string
@@ -85,7 +88,7 @@ type Config struct {
 	SpoolDirectory     string
 	Loop               *runloop.Loop
 	// InspectMessage, if not nil, runs on a connection's goroutine before each message is posted to Loop.
-	InspectMessage func(peer int, message *pb.PeerMessage)
+	InspectMessage MessageInspector
 	// SentBytes is incremented by the bytes written, including TLS overhead.
 	SentBytes *atomic.Uint64
 	Logger    *slog.Logger

@@ -99,18 +99,25 @@ func (n *node) runSession(ctx context.Context) error {
 		return err
 	}
 	preverifier := consensus.NewPreverifier(n.log.Committee)
-	peerTransport, err := n.createTransport(loop, func(peer int, message *pb.PeerMessage) {
-		preverifier.VerifyCertificate(peer, blockstream.FindCertificate(message))
+	var relay *blockstream.Relay
+	peerTransport, err := n.createTransport(loop, func(peer int, message *pb.PeerMessage) (int, *pb.PeerMessage) {
+		author, received := relay.ReceiveMessage(peer, message)
+		preverifier.VerifyCertificate(author, blockstream.FindCertificate(received))
+		return author, received
 	})
 	if err != nil {
 		return err
 	}
+	relay = blockstream.NewRelay(blockstream.RelayConfig{
+		Committee: n.log.Committee, Self: n.self, Signer: n.key, Scheduler: loop, Network: peerTransport,
+		GetRoundTrip: peerTransport.GetRoundTrip, SendsDirectly: runtime.GOMAXPROCS(0) == 1,
+	})
 
 	config := replica.Config{
 		Log: n.log, Self: n.self, Signer: n.key, Store: store, Recovered: recovered, Logger: n.logger,
 		Bucket: bucket, ArchiveOptions: n.config.Archive.getOptions(),
 		SafetyFile: safetyFile, WatermarkMemory: n.watermarkMemory, IsReadOnly: n.config.IsReadOnly,
-		Scheduler: loop, Network: blockstream.WrapNetwork(peerTransport), CoreCount: runtime.GOMAXPROCS(0), HasSingleCore: runtime.GOMAXPROCS(0) == 1,
+		Scheduler: loop, Network: relay, CoreCount: runtime.GOMAXPROCS(0), HasSingleCore: runtime.GOMAXPROCS(0) == 1,
 		InlinesSmallCuts: true,
 		Preverifier:      preverifier, GetRoundTrip: peerTransport.GetRoundTrip, IsReceivingBulk: peerTransport.IsReceivingBulk,
 		Fail: func(err error) {
@@ -162,7 +169,7 @@ func (n *node) openStore() (*storage.Store, *storage.Recovered, error) {
 }
 
 // createTransport takes a nil loop for a node outside the committee.
-func (n *node) createTransport(loop *runloop.Loop, inspectMessage func(int, *pb.PeerMessage)) (*transport.Transport, error) {
+func (n *node) createTransport(loop *runloop.Loop, inspectMessage transport.MessageInspector) (*transport.Transport, error) {
 	receiver, err := discovery.NewReceiver(n.key, n.log, n.handleEpochDelivery, n.handleEpochFork)
 	if err != nil {
 		return nil, err

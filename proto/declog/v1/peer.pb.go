@@ -36,6 +36,8 @@ type PeerMessage struct {
 	//	*PeerMessage_PingAnswer
 	//	*PeerMessage_PayloadPart
 	//	*PeerMessage_AbbreviatedProposal
+	//	*PeerMessage_Relayed
+	//	*PeerMessage_RelayGap
 	//	*PeerMessage_SyncRequest
 	//	*PeerMessage_SyncResponse
 	//	*PeerMessage_Archive
@@ -178,6 +180,24 @@ func (x *PeerMessage) GetAbbreviatedProposal() *AbbreviatedProposal {
 	return nil
 }
 
+func (x *PeerMessage) GetRelayed() *RelayedMessage {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_Relayed); ok {
+			return x.Relayed
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetRelayGap() *RelayGap {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_RelayGap); ok {
+			return x.RelayGap
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetSyncRequest() *SyncRequest {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_SyncRequest); ok {
@@ -314,6 +334,14 @@ type PeerMessage_AbbreviatedProposal struct {
 	AbbreviatedProposal *AbbreviatedProposal `protobuf:"bytes,45,opt,name=abbreviated_proposal,json=abbreviatedProposal,proto3,oneof"`
 }
 
+type PeerMessage_Relayed struct {
+	Relayed *RelayedMessage `protobuf:"bytes,46,opt,name=relayed,proto3,oneof"`
+}
+
+type PeerMessage_RelayGap struct {
+	RelayGap *RelayGap `protobuf:"bytes,47,opt,name=relay_gap,json=relayGap,proto3,oneof"`
+}
+
 type PeerMessage_SyncRequest struct {
 	SyncRequest *SyncRequest `protobuf:"bytes,5,opt,name=sync_request,json=syncRequest,proto3,oneof"`
 }
@@ -374,6 +402,10 @@ func (*PeerMessage_PayloadPart) isPeerMessage_Body() {}
 
 func (*PeerMessage_AbbreviatedProposal) isPeerMessage_Body() {}
 
+func (*PeerMessage_Relayed) isPeerMessage_Body() {}
+
+func (*PeerMessage_RelayGap) isPeerMessage_Body() {}
+
 func (*PeerMessage_SyncRequest) isPeerMessage_Body() {}
 
 func (*PeerMessage_SyncResponse) isPeerMessage_Body() {}
@@ -394,6 +426,140 @@ func (*PeerMessage_ConfigurationPoll) isPeerMessage_Body() {}
 
 func (*PeerMessage_ConfigurationAnswer) isPeerMessage_Body() {}
 
+// RelayedMessage is a broadcast of a leader, which some of its followers forward to the others.
+type RelayedMessage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// The round of the proposal that the message is, or precedes.
+	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// For each validator, one byte with the index of the validator that forwards to it. Its own index means the leader.
+	Route []byte `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
+	// A PeerMessage with a payload part, a certificate or a proposal.
+	Encoded []byte `protobuf:"bytes,4,opt,name=encoded,proto3" json:"encoded,omitempty"`
+	// The leader's signature on the other fields.
+	Signature     []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedMessage) Reset() {
+	*x = RelayedMessage{}
+	mi := &file_declog_v1_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedMessage) ProtoMessage() {}
+
+func (x *RelayedMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedMessage.ProtoReflect.Descriptor instead.
+func (*RelayedMessage) Descriptor() ([]byte, []int) {
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RelayedMessage) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RelayedMessage) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *RelayedMessage) GetRoute() []byte {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+func (x *RelayedMessage) GetEncoded() []byte {
+	if x != nil {
+		return x.Encoded
+	}
+	return nil
+}
+
+func (x *RelayedMessage) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// RelayGap tells the leader that its proposal for a round has not arrived before the next one.
+type RelayGap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayGap) Reset() {
+	*x = RelayGap{}
+	mi := &file_declog_v1_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayGap) ProtoMessage() {}
+
+func (x *RelayGap) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayGap.ProtoReflect.Descriptor instead.
+func (*RelayGap) Descriptor() ([]byte, []int) {
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RelayGap) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RelayGap) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 // ConfigurationPoll asks for, or reports, the latest configuration that a validator has executed.
 type ConfigurationPoll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -407,7 +573,7 @@ type ConfigurationPoll struct {
 
 func (x *ConfigurationPoll) Reset() {
 	*x = ConfigurationPoll{}
-	mi := &file_declog_v1_peer_proto_msgTypes[1]
+	mi := &file_declog_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +585,7 @@ func (x *ConfigurationPoll) String() string {
 func (*ConfigurationPoll) ProtoMessage() {}
 
 func (x *ConfigurationPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[1]
+	mi := &file_declog_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +598,7 @@ func (x *ConfigurationPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationPoll.ProtoReflect.Descriptor instead.
 func (*ConfigurationPoll) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{1}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ConfigurationPoll) GetPollId() uint64 {
@@ -458,7 +624,7 @@ type HandoverReport struct {
 
 func (x *HandoverReport) Reset() {
 	*x = HandoverReport{}
-	mi := &file_declog_v1_peer_proto_msgTypes[2]
+	mi := &file_declog_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +636,7 @@ func (x *HandoverReport) String() string {
 func (*HandoverReport) ProtoMessage() {}
 
 func (x *HandoverReport) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[2]
+	mi := &file_declog_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +649,7 @@ func (x *HandoverReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoverReport.ProtoReflect.Descriptor instead.
 func (*HandoverReport) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 // SyncRequest asks for state that the sender lacks or found corrupt.
@@ -505,7 +671,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[3]
+	mi := &file_declog_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +683,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[3]
+	mi := &file_declog_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +696,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SyncRequest) GetRequestId() uint64 {
@@ -654,7 +820,7 @@ type SnapshotRefusal struct {
 
 func (x *SnapshotRefusal) Reset() {
 	*x = SnapshotRefusal{}
-	mi := &file_declog_v1_peer_proto_msgTypes[4]
+	mi := &file_declog_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +832,7 @@ func (x *SnapshotRefusal) String() string {
 func (*SnapshotRefusal) ProtoMessage() {}
 
 func (x *SnapshotRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[4]
+	mi := &file_declog_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +845,7 @@ func (x *SnapshotRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRefusal.ProtoReflect.Descriptor instead.
 func (*SnapshotRefusal) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotRefusal) GetIsForked() bool {
@@ -701,7 +867,7 @@ type EpochDeliveryRequest struct {
 
 func (x *EpochDeliveryRequest) Reset() {
 	*x = EpochDeliveryRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[5]
+	mi := &file_declog_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +879,7 @@ func (x *EpochDeliveryRequest) String() string {
 func (*EpochDeliveryRequest) ProtoMessage() {}
 
 func (x *EpochDeliveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[5]
+	mi := &file_declog_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +892,7 @@ func (x *EpochDeliveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochDeliveryRequest.ProtoReflect.Descriptor instead.
 func (*EpochDeliveryRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EpochDeliveryRequest) GetKnownEpoch() uint64 {
@@ -753,7 +919,7 @@ type SnapshotPartsRequest struct {
 
 func (x *SnapshotPartsRequest) Reset() {
 	*x = SnapshotPartsRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[6]
+	mi := &file_declog_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +931,7 @@ func (x *SnapshotPartsRequest) String() string {
 func (*SnapshotPartsRequest) ProtoMessage() {}
 
 func (x *SnapshotPartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[6]
+	mi := &file_declog_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +944,7 @@ func (x *SnapshotPartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPartsRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotPartsRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotPartsRequest) GetSnapshotHeight() uint64 {
@@ -807,7 +973,7 @@ type EntryRangeRequest struct {
 
 func (x *EntryRangeRequest) Reset() {
 	*x = EntryRangeRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[7]
+	mi := &file_declog_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +985,7 @@ func (x *EntryRangeRequest) String() string {
 func (*EntryRangeRequest) ProtoMessage() {}
 
 func (x *EntryRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[7]
+	mi := &file_declog_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +998,7 @@ func (x *EntryRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRangeRequest.ProtoReflect.Descriptor instead.
 func (*EntryRangeRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EntryRangeRequest) GetFirstIndex() uint64 {
@@ -867,7 +1033,7 @@ type BlockRangeRequest struct {
 
 func (x *BlockRangeRequest) Reset() {
 	*x = BlockRangeRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[8]
+	mi := &file_declog_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +1045,7 @@ func (x *BlockRangeRequest) String() string {
 func (*BlockRangeRequest) ProtoMessage() {}
 
 func (x *BlockRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[8]
+	mi := &file_declog_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +1058,7 @@ func (x *BlockRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRangeRequest.ProtoReflect.Descriptor instead.
 func (*BlockRangeRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BlockRangeRequest) GetLastHeight() uint64 {
@@ -925,7 +1091,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_declog_v1_peer_proto_msgTypes[9]
+	mi := &file_declog_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1103,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[9]
+	mi := &file_declog_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1116,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SyncResponse) GetRequestId() uint64 {
@@ -1006,7 +1172,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_declog_v1_peer_proto_msgTypes[10]
+	mi := &file_declog_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1184,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[10]
+	mi := &file_declog_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1197,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotOffer) GetHeight() uint64 {
@@ -1063,7 +1229,7 @@ type EntryRange struct {
 
 func (x *EntryRange) Reset() {
 	*x = EntryRange{}
-	mi := &file_declog_v1_peer_proto_msgTypes[11]
+	mi := &file_declog_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1241,7 @@ func (x *EntryRange) String() string {
 func (*EntryRange) ProtoMessage() {}
 
 func (x *EntryRange) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[11]
+	mi := &file_declog_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1254,7 @@ func (x *EntryRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRange.ProtoReflect.Descriptor instead.
 func (*EntryRange) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EntryRange) GetFirstIndex() uint64 {
@@ -1123,7 +1289,8 @@ var File_declog_v1_peer_proto protoreflect.FileDescriptor
 
 const file_declog_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\x1a\x19declog/v1/rationale.proto\"\xea\t\n" +
+	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\x1a\x19declog/v1/rationale.proto\"\xd5\n" +
+	"\n" +
 	"\vPeerMessage\x12;\n" +
 	"\tconsensus\x18\x01 \x01(\v2\x1b.declog.v1.ConsensusMessageH\x00R\tconsensus\x128\n" +
 	"\bevidence\x18\x02 \x01(\v2\x1a.declog.v1.EvidenceMessageH\x00R\bevidence\x121\n" +
@@ -1135,7 +1302,9 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\vping_answer\x18+ \x01(\v2\x0f.declog.v1.PingH\x00R\n" +
 	"pingAnswer\x12;\n" +
 	"\fpayload_part\x18, \x01(\v2\x16.declog.v1.PayloadPartH\x00R\vpayloadPart\x12S\n" +
-	"\x14abbreviated_proposal\x18- \x01(\v2\x1e.declog.v1.AbbreviatedProposalH\x00R\x13abbreviatedProposal\x12;\n" +
+	"\x14abbreviated_proposal\x18- \x01(\v2\x1e.declog.v1.AbbreviatedProposalH\x00R\x13abbreviatedProposal\x125\n" +
+	"\arelayed\x18. \x01(\v2\x19.declog.v1.RelayedMessageH\x00R\arelayed\x122\n" +
+	"\trelay_gap\x18/ \x01(\v2\x13.declog.v1.RelayGapH\x00R\brelayGap\x12;\n" +
 	"\fsync_request\x18\x05 \x01(\v2\x16.declog.v1.SyncRequestH\x00R\vsyncRequest\x12>\n" +
 	"\rsync_response\x18\x06 \x01(\v2\x17.declog.v1.SyncResponseH\x00R\fsyncResponse\x125\n" +
 	"\aarchive\x18\n" +
@@ -1148,7 +1317,16 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\x0fhandover_report\x18< \x01(\v2\x19.declog.v1.HandoverReportH\x00R\x0ehandoverReport\x12M\n" +
 	"\x12configuration_poll\x18F \x01(\v2\x1c.declog.v1.ConfigurationPollH\x00R\x11configurationPoll\x12Q\n" +
 	"\x14configuration_answer\x18G \x01(\v2\x1c.declog.v1.ConfigurationPollH\x00R\x13configurationAnswerB\x06\n" +
-	"\x04body\"H\n" +
+	"\x04body\"\x88\x01\n" +
+	"\x0eRelayedMessage\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
+	"\x05route\x18\x03 \x01(\fR\x05route\x12\x18\n" +
+	"\aencoded\x18\x04 \x01(\fR\aencoded\x12\x1c\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\"4\n" +
+	"\bRelayGap\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"H\n" +
 	"\x11ConfigurationPoll\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x10\n" +
@@ -1216,74 +1394,78 @@ func file_declog_v1_peer_proto_rawDescGZIP() []byte {
 	return file_declog_v1_peer_proto_rawDescData
 }
 
-var file_declog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_declog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_declog_v1_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),              // 0: declog.v1.PeerMessage
-	(*ConfigurationPoll)(nil),        // 1: declog.v1.ConfigurationPoll
-	(*HandoverReport)(nil),           // 2: declog.v1.HandoverReport
-	(*SyncRequest)(nil),              // 3: declog.v1.SyncRequest
-	(*SnapshotRefusal)(nil),          // 4: declog.v1.SnapshotRefusal
-	(*EpochDeliveryRequest)(nil),     // 5: declog.v1.EpochDeliveryRequest
-	(*SnapshotPartsRequest)(nil),     // 6: declog.v1.SnapshotPartsRequest
-	(*EntryRangeRequest)(nil),        // 7: declog.v1.EntryRangeRequest
-	(*BlockRangeRequest)(nil),        // 8: declog.v1.BlockRangeRequest
-	(*SyncResponse)(nil),             // 9: declog.v1.SyncResponse
-	(*SnapshotOffer)(nil),            // 10: declog.v1.SnapshotOffer
-	(*EntryRange)(nil),               // 11: declog.v1.EntryRange
-	(*ConsensusMessage)(nil),         // 12: declog.v1.ConsensusMessage
-	(*EvidenceMessage)(nil),          // 13: declog.v1.EvidenceMessage
-	(*SignedBallot)(nil),             // 14: declog.v1.SignedBallot
-	(*BallotOffer)(nil),              // 15: declog.v1.BallotOffer
-	(*BallotReference)(nil),          // 16: declog.v1.BallotReference
-	(*Ping)(nil),                     // 17: declog.v1.Ping
-	(*PayloadPart)(nil),              // 18: declog.v1.PayloadPart
-	(*AbbreviatedProposal)(nil),      // 19: declog.v1.AbbreviatedProposal
-	(*ArchiveMessage)(nil),           // 20: declog.v1.ArchiveMessage
-	(*RationaleMessage)(nil),         // 21: declog.v1.RationaleMessage
-	(*Probe)(nil),                    // 22: declog.v1.Probe
-	(*ProbeAnswer)(nil),              // 23: declog.v1.ProbeAnswer
-	(*LoadReport)(nil),               // 24: declog.v1.LoadReport
-	(*ProveConsistencyRequest)(nil),  // 25: declog.v1.ProveConsistencyRequest
-	(*QuorumCertificate)(nil),        // 26: declog.v1.QuorumCertificate
-	(*Block)(nil),                    // 27: declog.v1.Block
-	(*ProveConsistencyResponse)(nil), // 28: declog.v1.ProveConsistencyResponse
+	(*RelayedMessage)(nil),           // 1: declog.v1.RelayedMessage
+	(*RelayGap)(nil),                 // 2: declog.v1.RelayGap
+	(*ConfigurationPoll)(nil),        // 3: declog.v1.ConfigurationPoll
+	(*HandoverReport)(nil),           // 4: declog.v1.HandoverReport
+	(*SyncRequest)(nil),              // 5: declog.v1.SyncRequest
+	(*SnapshotRefusal)(nil),          // 6: declog.v1.SnapshotRefusal
+	(*EpochDeliveryRequest)(nil),     // 7: declog.v1.EpochDeliveryRequest
+	(*SnapshotPartsRequest)(nil),     // 8: declog.v1.SnapshotPartsRequest
+	(*EntryRangeRequest)(nil),        // 9: declog.v1.EntryRangeRequest
+	(*BlockRangeRequest)(nil),        // 10: declog.v1.BlockRangeRequest
+	(*SyncResponse)(nil),             // 11: declog.v1.SyncResponse
+	(*SnapshotOffer)(nil),            // 12: declog.v1.SnapshotOffer
+	(*EntryRange)(nil),               // 13: declog.v1.EntryRange
+	(*ConsensusMessage)(nil),         // 14: declog.v1.ConsensusMessage
+	(*EvidenceMessage)(nil),          // 15: declog.v1.EvidenceMessage
+	(*SignedBallot)(nil),             // 16: declog.v1.SignedBallot
+	(*BallotOffer)(nil),              // 17: declog.v1.BallotOffer
+	(*BallotReference)(nil),          // 18: declog.v1.BallotReference
+	(*Ping)(nil),                     // 19: declog.v1.Ping
+	(*PayloadPart)(nil),              // 20: declog.v1.PayloadPart
+	(*AbbreviatedProposal)(nil),      // 21: declog.v1.AbbreviatedProposal
+	(*ArchiveMessage)(nil),           // 22: declog.v1.ArchiveMessage
+	(*RationaleMessage)(nil),         // 23: declog.v1.RationaleMessage
+	(*Probe)(nil),                    // 24: declog.v1.Probe
+	(*ProbeAnswer)(nil),              // 25: declog.v1.ProbeAnswer
+	(*LoadReport)(nil),               // 26: declog.v1.LoadReport
+	(*ProveConsistencyRequest)(nil),  // 27: declog.v1.ProveConsistencyRequest
+	(*QuorumCertificate)(nil),        // 28: declog.v1.QuorumCertificate
+	(*Block)(nil),                    // 29: declog.v1.Block
+	(*ProveConsistencyResponse)(nil), // 30: declog.v1.ProveConsistencyResponse
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
-	12, // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
-	13, // 1: declog.v1.PeerMessage.evidence:type_name -> declog.v1.EvidenceMessage
-	14, // 2: declog.v1.PeerMessage.ballot:type_name -> declog.v1.SignedBallot
-	14, // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
-	15, // 4: declog.v1.PeerMessage.ballot_offer:type_name -> declog.v1.BallotOffer
-	16, // 5: declog.v1.PeerMessage.ballot_request:type_name -> declog.v1.BallotReference
-	17, // 6: declog.v1.PeerMessage.ping:type_name -> declog.v1.Ping
-	17, // 7: declog.v1.PeerMessage.ping_answer:type_name -> declog.v1.Ping
-	18, // 8: declog.v1.PeerMessage.payload_part:type_name -> declog.v1.PayloadPart
-	19, // 9: declog.v1.PeerMessage.abbreviated_proposal:type_name -> declog.v1.AbbreviatedProposal
-	3,  // 10: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
-	9,  // 11: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
-	20, // 12: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
-	21, // 13: declog.v1.PeerMessage.rationale:type_name -> declog.v1.RationaleMessage
-	22, // 14: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
-	23, // 15: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
-	24, // 16: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
-	2,  // 17: declog.v1.PeerMessage.handover_report:type_name -> declog.v1.HandoverReport
-	1,  // 18: declog.v1.PeerMessage.configuration_poll:type_name -> declog.v1.ConfigurationPoll
-	1,  // 19: declog.v1.PeerMessage.configuration_answer:type_name -> declog.v1.ConfigurationPoll
-	6,  // 20: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
-	7,  // 21: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
-	8,  // 22: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
-	25, // 23: declog.v1.SyncRequest.consistency:type_name -> declog.v1.ProveConsistencyRequest
-	4,  // 24: declog.v1.SyncRequest.snapshot_refusal:type_name -> declog.v1.SnapshotRefusal
-	26, // 25: declog.v1.SyncRequest.fork_certificate:type_name -> declog.v1.QuorumCertificate
-	11, // 26: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	27, // 27: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	10, // 28: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
-	28, // 29: declog.v1.SyncResponse.consistency:type_name -> declog.v1.ProveConsistencyResponse
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	14, // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
+	15, // 1: declog.v1.PeerMessage.evidence:type_name -> declog.v1.EvidenceMessage
+	16, // 2: declog.v1.PeerMessage.ballot:type_name -> declog.v1.SignedBallot
+	16, // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
+	17, // 4: declog.v1.PeerMessage.ballot_offer:type_name -> declog.v1.BallotOffer
+	18, // 5: declog.v1.PeerMessage.ballot_request:type_name -> declog.v1.BallotReference
+	19, // 6: declog.v1.PeerMessage.ping:type_name -> declog.v1.Ping
+	19, // 7: declog.v1.PeerMessage.ping_answer:type_name -> declog.v1.Ping
+	20, // 8: declog.v1.PeerMessage.payload_part:type_name -> declog.v1.PayloadPart
+	21, // 9: declog.v1.PeerMessage.abbreviated_proposal:type_name -> declog.v1.AbbreviatedProposal
+	1,  // 10: declog.v1.PeerMessage.relayed:type_name -> declog.v1.RelayedMessage
+	2,  // 11: declog.v1.PeerMessage.relay_gap:type_name -> declog.v1.RelayGap
+	5,  // 12: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
+	11, // 13: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
+	22, // 14: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
+	23, // 15: declog.v1.PeerMessage.rationale:type_name -> declog.v1.RationaleMessage
+	24, // 16: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
+	25, // 17: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
+	26, // 18: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
+	4,  // 19: declog.v1.PeerMessage.handover_report:type_name -> declog.v1.HandoverReport
+	3,  // 20: declog.v1.PeerMessage.configuration_poll:type_name -> declog.v1.ConfigurationPoll
+	3,  // 21: declog.v1.PeerMessage.configuration_answer:type_name -> declog.v1.ConfigurationPoll
+	8,  // 22: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
+	9,  // 23: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
+	10, // 24: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
+	27, // 25: declog.v1.SyncRequest.consistency:type_name -> declog.v1.ProveConsistencyRequest
+	6,  // 26: declog.v1.SyncRequest.snapshot_refusal:type_name -> declog.v1.SnapshotRefusal
+	28, // 27: declog.v1.SyncRequest.fork_certificate:type_name -> declog.v1.QuorumCertificate
+	13, // 28: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	29, // 29: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	12, // 30: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
+	30, // 31: declog.v1.SyncResponse.consistency:type_name -> declog.v1.ProveConsistencyResponse
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -1311,6 +1493,8 @@ func file_declog_v1_peer_proto_init() {
 		(*PeerMessage_PingAnswer)(nil),
 		(*PeerMessage_PayloadPart)(nil),
 		(*PeerMessage_AbbreviatedProposal)(nil),
+		(*PeerMessage_Relayed)(nil),
+		(*PeerMessage_RelayGap)(nil),
 		(*PeerMessage_SyncRequest)(nil),
 		(*PeerMessage_SyncResponse)(nil),
 		(*PeerMessage_Archive)(nil),
@@ -1322,7 +1506,7 @@ func file_declog_v1_peer_proto_init() {
 		(*PeerMessage_ConfigurationPoll)(nil),
 		(*PeerMessage_ConfigurationAnswer)(nil),
 	}
-	file_declog_v1_peer_proto_msgTypes[3].OneofWrappers = []any{
+	file_declog_v1_peer_proto_msgTypes[5].OneofWrappers = []any{
 		(*SyncRequest_SnapshotParts)(nil),
 		(*SyncRequest_Entries)(nil),
 		(*SyncRequest_Blocks)(nil),
@@ -1336,7 +1520,7 @@ func file_declog_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_peer_proto_rawDesc), len(file_declog_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
