@@ -27,6 +27,8 @@ type termTimer struct {
 	abandonedAt, changeDuration time.Duration
 	// wasBusy reports that the replica expected another block at progressAt.
 	wasBusy bool
+	// isResigned is set by ResignTerm.
+	isResigned bool
 	// isSkipped reports that the replica has complained because the leader was unreachable from the start.
 	isSkipped bool
 	// failedCount counts the terms that ended recently, and skippedCount the consecutive skipped ones, before this one.
@@ -45,6 +47,9 @@ func (c *Core) SuspectLeader(now time.Duration) {
 // Resign makes the replica complain in each term that it leads from now on, which the others take as its resignation.
 // It proposes until they have abandoned the term.
 func (c *Core) Resign() { c.isResigned = true }
+
+// ResignTerm is Resign for the current term only.
+func (c *Core) ResignTerm() { c.termTimer.isResigned = true }
 
 // startTermTimer follows the end of a term. A skipped term says nothing about the time that a leader needs.
 func (c *Core) startTermTimer() {
@@ -115,7 +120,7 @@ func (c *Core) shouldComplain() bool {
 	}
 	if c.isLeader() {
 		// A validator that has just joined would lead without a block until it has downloaded its snapshot.
-		return c.isResigned || c.isBeforeOrigin()
+		return c.isResigned || t.isResigned || c.isBeforeOrigin()
 	}
 	leader, latest := &c.peers.states[c.getLeader(c.term)], maxView(c.voter.proposedView, c.highest.getView())
 	if latest.term != c.term {

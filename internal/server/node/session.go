@@ -113,13 +113,16 @@ func (n *node) runSession(ctx context.Context) error {
 		GetRoundTrip: peerTransport.GetRoundTrip, SendsDirectly: runtime.GOMAXPROCS(0) == 1,
 	})
 
+	var lostTime lostTimeMeter
+	go lostTime.measureLostTime(ctx)
+
 	config := replica.Config{
 		Log: n.log, Self: n.self, Signer: n.key, Store: store, Recovered: recovered, Logger: n.logger,
 		Bucket: bucket, ArchiveOptions: n.config.Archive.getOptions(),
 		SafetyFile: safetyFile, WatermarkMemory: n.watermarkMemory, IsReadOnly: n.config.IsReadOnly,
 		Scheduler: loop, Network: relay, CoreCount: runtime.GOMAXPROCS(0), HasSingleCore: runtime.GOMAXPROCS(0) == 1,
-		InlinesSmallCuts: true,
-		Preverifier:      preverifier, GetRoundTrip: peerTransport.GetRoundTrip, IsReceivingBulk: peerTransport.IsReceivingBulk,
+		Preverifier: preverifier, GetLostShare: lostTime.getLostShare, InlinesSmallCuts: true,
+		GetRoundTrip: peerTransport.GetRoundTrip, IsReceivingBulk: peerTransport.IsReceivingBulk,
 		Fail: func(err error) {
 			loop.Stop()
 			endSession(err)

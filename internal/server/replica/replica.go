@@ -9,6 +9,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
+	"github.com/pilgrim-cloud/declog/internal/protocol/leadermonitor"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/protocol/probe"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
@@ -72,6 +73,8 @@ type Config struct {
 	DroppedRequests *ingress.DroppedRequests
 	// HasSingleCore reports that jobs and sends cannot run in parallel with the loop.
 	HasSingleCore bool
+	// GetLostShare, if not nil, returns the share of the last seconds in which the host has not run the process.
+	GetLostShare func() float64
 	// Preverifier, if not nil, must be new and have the committee of Log.
 	Preverifier *consensus.Preverifier
 	// InlinesSmallCuts is that of rationale.Config. Only the simulator clears it, to test batches at a light load.
@@ -157,6 +160,7 @@ type Replica struct {
 
 	safetyWriter *safetyWriter
 	rounds       roundTracer
+	slowHost     slowHostState
 
 	leader int
 	// tickAt is the time of the earliest scheduled call of Tick, or 0.
@@ -181,6 +185,7 @@ func Start(config Config) (*Replica, error) {
 		return nil, statesync.ErrLaterEpoch
 	}
 	r := &Replica{config: config, leader: config.Log.Leaders[0]}
+	r.slowHost.handover = leadermonitor.NewHandover(config.Log.Committee.GetSize())
 	r.readLease.next.Store(&Confirmation{})
 	progress, err := r.restoreState()
 	if err != nil {
@@ -235,6 +240,8 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 		r.config.Network.Send(peer, runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_PingAnswer{PingAnswer: &pb.Ping{SentAtNs: body.Ping.GetSentAtNs()}}})
 	case *pb.PeerMessage_PingAnswer:
 		r.mempool.HandlePingAnswer(peer, body.PingAnswer)
+	case *pb.PeerMessage_LostTimeReport:
+		r.slowHost.handover.RecordReport(r.environment.GetElapsed(), peer, body.LostTimeReport.GetShare())
 	case *pb.PeerMessage_LoadReport:
 		r.ingress.HandleLoadReport(peer, body.LoadReport)
 	case *pb.PeerMessage_Probe:
@@ -301,6 +308,7 @@ func (r *Replica) runMaintenance() {
 	r.shardRepair.RunMaintenance(r.archiver.getSealedSize())
 	r.archiver.runMaintenance(r.getMissingEntries())
 	r.reportHandover()
+	r.checkLostTime()
 	r.announceFork()
 	r.Tick()
 	r.config.Scheduler.RunAfter(environment.MaintenanceInterval, r.runMaintenance)

@@ -38,6 +38,7 @@ type PeerMessage struct {
 	//	*PeerMessage_AbbreviatedProposal
 	//	*PeerMessage_Relayed
 	//	*PeerMessage_RelayGap
+	//	*PeerMessage_LostTimeReport
 	//	*PeerMessage_SyncRequest
 	//	*PeerMessage_SyncResponse
 	//	*PeerMessage_Archive
@@ -198,6 +199,15 @@ func (x *PeerMessage) GetRelayGap() *RelayGap {
 	return nil
 }
 
+func (x *PeerMessage) GetLostTimeReport() *LostTimeReport {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_LostTimeReport); ok {
+			return x.LostTimeReport
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetSyncRequest() *SyncRequest {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_SyncRequest); ok {
@@ -342,6 +352,10 @@ type PeerMessage_RelayGap struct {
 	RelayGap *RelayGap `protobuf:"bytes,47,opt,name=relay_gap,json=relayGap,proto3,oneof"`
 }
 
+type PeerMessage_LostTimeReport struct {
+	LostTimeReport *LostTimeReport `protobuf:"bytes,48,opt,name=lost_time_report,json=lostTimeReport,proto3,oneof"`
+}
+
 type PeerMessage_SyncRequest struct {
 	SyncRequest *SyncRequest `protobuf:"bytes,5,opt,name=sync_request,json=syncRequest,proto3,oneof"`
 }
@@ -405,6 +419,8 @@ func (*PeerMessage_AbbreviatedProposal) isPeerMessage_Body() {}
 func (*PeerMessage_Relayed) isPeerMessage_Body() {}
 
 func (*PeerMessage_RelayGap) isPeerMessage_Body() {}
+
+func (*PeerMessage_LostTimeReport) isPeerMessage_Body() {}
 
 func (*PeerMessage_SyncRequest) isPeerMessage_Body() {}
 
@@ -560,6 +576,51 @@ func (x *RelayGap) GetRound() uint64 {
 	return 0
 }
 
+// LostTimeReport tells the leader for which share of the last seconds the sender's host has not run it.
+type LostTimeReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Share         float64                `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostTimeReport) Reset() {
+	*x = LostTimeReport{}
+	mi := &file_declog_v1_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostTimeReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostTimeReport) ProtoMessage() {}
+
+func (x *LostTimeReport) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostTimeReport.ProtoReflect.Descriptor instead.
+func (*LostTimeReport) Descriptor() ([]byte, []int) {
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LostTimeReport) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
 // ConfigurationPoll asks for, or reports, the latest configuration that a validator has executed.
 type ConfigurationPoll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -573,7 +634,7 @@ type ConfigurationPoll struct {
 
 func (x *ConfigurationPoll) Reset() {
 	*x = ConfigurationPoll{}
-	mi := &file_declog_v1_peer_proto_msgTypes[3]
+	mi := &file_declog_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +646,7 @@ func (x *ConfigurationPoll) String() string {
 func (*ConfigurationPoll) ProtoMessage() {}
 
 func (x *ConfigurationPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[3]
+	mi := &file_declog_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +659,7 @@ func (x *ConfigurationPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationPoll.ProtoReflect.Descriptor instead.
 func (*ConfigurationPoll) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ConfigurationPoll) GetPollId() uint64 {
@@ -624,7 +685,7 @@ type HandoverReport struct {
 
 func (x *HandoverReport) Reset() {
 	*x = HandoverReport{}
-	mi := &file_declog_v1_peer_proto_msgTypes[4]
+	mi := &file_declog_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +697,7 @@ func (x *HandoverReport) String() string {
 func (*HandoverReport) ProtoMessage() {}
 
 func (x *HandoverReport) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[4]
+	mi := &file_declog_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +710,7 @@ func (x *HandoverReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoverReport.ProtoReflect.Descriptor instead.
 func (*HandoverReport) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 // SyncRequest asks for state that the sender lacks or found corrupt.
@@ -671,7 +732,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[5]
+	mi := &file_declog_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +744,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[5]
+	mi := &file_declog_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +757,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SyncRequest) GetRequestId() uint64 {
@@ -820,7 +881,7 @@ type SnapshotRefusal struct {
 
 func (x *SnapshotRefusal) Reset() {
 	*x = SnapshotRefusal{}
-	mi := &file_declog_v1_peer_proto_msgTypes[6]
+	mi := &file_declog_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +893,7 @@ func (x *SnapshotRefusal) String() string {
 func (*SnapshotRefusal) ProtoMessage() {}
 
 func (x *SnapshotRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[6]
+	mi := &file_declog_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +906,7 @@ func (x *SnapshotRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRefusal.ProtoReflect.Descriptor instead.
 func (*SnapshotRefusal) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotRefusal) GetIsForked() bool {
@@ -867,7 +928,7 @@ type EpochDeliveryRequest struct {
 
 func (x *EpochDeliveryRequest) Reset() {
 	*x = EpochDeliveryRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[7]
+	mi := &file_declog_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +940,7 @@ func (x *EpochDeliveryRequest) String() string {
 func (*EpochDeliveryRequest) ProtoMessage() {}
 
 func (x *EpochDeliveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[7]
+	mi := &file_declog_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +953,7 @@ func (x *EpochDeliveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochDeliveryRequest.ProtoReflect.Descriptor instead.
 func (*EpochDeliveryRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EpochDeliveryRequest) GetKnownEpoch() uint64 {
@@ -919,7 +980,7 @@ type SnapshotPartsRequest struct {
 
 func (x *SnapshotPartsRequest) Reset() {
 	*x = SnapshotPartsRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[8]
+	mi := &file_declog_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +992,7 @@ func (x *SnapshotPartsRequest) String() string {
 func (*SnapshotPartsRequest) ProtoMessage() {}
 
 func (x *SnapshotPartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[8]
+	mi := &file_declog_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1005,7 @@ func (x *SnapshotPartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPartsRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotPartsRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotPartsRequest) GetSnapshotHeight() uint64 {
@@ -973,7 +1034,7 @@ type EntryRangeRequest struct {
 
 func (x *EntryRangeRequest) Reset() {
 	*x = EntryRangeRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[9]
+	mi := &file_declog_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1046,7 @@ func (x *EntryRangeRequest) String() string {
 func (*EntryRangeRequest) ProtoMessage() {}
 
 func (x *EntryRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[9]
+	mi := &file_declog_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1059,7 @@ func (x *EntryRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRangeRequest.ProtoReflect.Descriptor instead.
 func (*EntryRangeRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EntryRangeRequest) GetFirstIndex() uint64 {
@@ -1033,7 +1094,7 @@ type BlockRangeRequest struct {
 
 func (x *BlockRangeRequest) Reset() {
 	*x = BlockRangeRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[10]
+	mi := &file_declog_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1106,7 @@ func (x *BlockRangeRequest) String() string {
 func (*BlockRangeRequest) ProtoMessage() {}
 
 func (x *BlockRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[10]
+	mi := &file_declog_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1119,7 @@ func (x *BlockRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRangeRequest.ProtoReflect.Descriptor instead.
 func (*BlockRangeRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BlockRangeRequest) GetLastHeight() uint64 {
@@ -1091,7 +1152,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_declog_v1_peer_proto_msgTypes[11]
+	mi := &file_declog_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1164,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[11]
+	mi := &file_declog_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1177,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SyncResponse) GetRequestId() uint64 {
@@ -1172,7 +1233,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_declog_v1_peer_proto_msgTypes[12]
+	mi := &file_declog_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1245,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[12]
+	mi := &file_declog_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1258,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotOffer) GetHeight() uint64 {
@@ -1229,7 +1290,7 @@ type EntryRange struct {
 
 func (x *EntryRange) Reset() {
 	*x = EntryRange{}
-	mi := &file_declog_v1_peer_proto_msgTypes[13]
+	mi := &file_declog_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1302,7 @@ func (x *EntryRange) String() string {
 func (*EntryRange) ProtoMessage() {}
 
 func (x *EntryRange) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[13]
+	mi := &file_declog_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1315,7 @@ func (x *EntryRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRange.ProtoReflect.Descriptor instead.
 func (*EntryRange) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EntryRange) GetFirstIndex() uint64 {
@@ -1289,8 +1350,7 @@ var File_declog_v1_peer_proto protoreflect.FileDescriptor
 
 const file_declog_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\x1a\x19declog/v1/rationale.proto\"\xd5\n" +
-	"\n" +
+	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\x1a\x19declog/v1/rationale.proto\"\x9c\v\n" +
 	"\vPeerMessage\x12;\n" +
 	"\tconsensus\x18\x01 \x01(\v2\x1b.declog.v1.ConsensusMessageH\x00R\tconsensus\x128\n" +
 	"\bevidence\x18\x02 \x01(\v2\x1a.declog.v1.EvidenceMessageH\x00R\bevidence\x121\n" +
@@ -1304,7 +1364,8 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\fpayload_part\x18, \x01(\v2\x16.declog.v1.PayloadPartH\x00R\vpayloadPart\x12S\n" +
 	"\x14abbreviated_proposal\x18- \x01(\v2\x1e.declog.v1.AbbreviatedProposalH\x00R\x13abbreviatedProposal\x125\n" +
 	"\arelayed\x18. \x01(\v2\x19.declog.v1.RelayedMessageH\x00R\arelayed\x122\n" +
-	"\trelay_gap\x18/ \x01(\v2\x13.declog.v1.RelayGapH\x00R\brelayGap\x12;\n" +
+	"\trelay_gap\x18/ \x01(\v2\x13.declog.v1.RelayGapH\x00R\brelayGap\x12E\n" +
+	"\x10lost_time_report\x180 \x01(\v2\x19.declog.v1.LostTimeReportH\x00R\x0elostTimeReport\x12;\n" +
 	"\fsync_request\x18\x05 \x01(\v2\x16.declog.v1.SyncRequestH\x00R\vsyncRequest\x12>\n" +
 	"\rsync_response\x18\x06 \x01(\v2\x17.declog.v1.SyncResponseH\x00R\fsyncResponse\x125\n" +
 	"\aarchive\x18\n" +
@@ -1326,7 +1387,9 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\"4\n" +
 	"\bRelayGap\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"H\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"&\n" +
+	"\x0eLostTimeReport\x12\x14\n" +
+	"\x05share\x18\x01 \x01(\x01R\x05share\"H\n" +
 	"\x11ConfigurationPoll\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x10\n" +
@@ -1394,78 +1457,80 @@ func file_declog_v1_peer_proto_rawDescGZIP() []byte {
 	return file_declog_v1_peer_proto_rawDescData
 }
 
-var file_declog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_declog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_declog_v1_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),              // 0: declog.v1.PeerMessage
 	(*RelayedMessage)(nil),           // 1: declog.v1.RelayedMessage
 	(*RelayGap)(nil),                 // 2: declog.v1.RelayGap
-	(*ConfigurationPoll)(nil),        // 3: declog.v1.ConfigurationPoll
-	(*HandoverReport)(nil),           // 4: declog.v1.HandoverReport
-	(*SyncRequest)(nil),              // 5: declog.v1.SyncRequest
-	(*SnapshotRefusal)(nil),          // 6: declog.v1.SnapshotRefusal
-	(*EpochDeliveryRequest)(nil),     // 7: declog.v1.EpochDeliveryRequest
-	(*SnapshotPartsRequest)(nil),     // 8: declog.v1.SnapshotPartsRequest
-	(*EntryRangeRequest)(nil),        // 9: declog.v1.EntryRangeRequest
-	(*BlockRangeRequest)(nil),        // 10: declog.v1.BlockRangeRequest
-	(*SyncResponse)(nil),             // 11: declog.v1.SyncResponse
-	(*SnapshotOffer)(nil),            // 12: declog.v1.SnapshotOffer
-	(*EntryRange)(nil),               // 13: declog.v1.EntryRange
-	(*ConsensusMessage)(nil),         // 14: declog.v1.ConsensusMessage
-	(*EvidenceMessage)(nil),          // 15: declog.v1.EvidenceMessage
-	(*SignedBallot)(nil),             // 16: declog.v1.SignedBallot
-	(*BallotOffer)(nil),              // 17: declog.v1.BallotOffer
-	(*BallotReference)(nil),          // 18: declog.v1.BallotReference
-	(*Ping)(nil),                     // 19: declog.v1.Ping
-	(*PayloadPart)(nil),              // 20: declog.v1.PayloadPart
-	(*AbbreviatedProposal)(nil),      // 21: declog.v1.AbbreviatedProposal
-	(*ArchiveMessage)(nil),           // 22: declog.v1.ArchiveMessage
-	(*RationaleMessage)(nil),         // 23: declog.v1.RationaleMessage
-	(*Probe)(nil),                    // 24: declog.v1.Probe
-	(*ProbeAnswer)(nil),              // 25: declog.v1.ProbeAnswer
-	(*LoadReport)(nil),               // 26: declog.v1.LoadReport
-	(*ProveConsistencyRequest)(nil),  // 27: declog.v1.ProveConsistencyRequest
-	(*QuorumCertificate)(nil),        // 28: declog.v1.QuorumCertificate
-	(*Block)(nil),                    // 29: declog.v1.Block
-	(*ProveConsistencyResponse)(nil), // 30: declog.v1.ProveConsistencyResponse
+	(*LostTimeReport)(nil),           // 3: declog.v1.LostTimeReport
+	(*ConfigurationPoll)(nil),        // 4: declog.v1.ConfigurationPoll
+	(*HandoverReport)(nil),           // 5: declog.v1.HandoverReport
+	(*SyncRequest)(nil),              // 6: declog.v1.SyncRequest
+	(*SnapshotRefusal)(nil),          // 7: declog.v1.SnapshotRefusal
+	(*EpochDeliveryRequest)(nil),     // 8: declog.v1.EpochDeliveryRequest
+	(*SnapshotPartsRequest)(nil),     // 9: declog.v1.SnapshotPartsRequest
+	(*EntryRangeRequest)(nil),        // 10: declog.v1.EntryRangeRequest
+	(*BlockRangeRequest)(nil),        // 11: declog.v1.BlockRangeRequest
+	(*SyncResponse)(nil),             // 12: declog.v1.SyncResponse
+	(*SnapshotOffer)(nil),            // 13: declog.v1.SnapshotOffer
+	(*EntryRange)(nil),               // 14: declog.v1.EntryRange
+	(*ConsensusMessage)(nil),         // 15: declog.v1.ConsensusMessage
+	(*EvidenceMessage)(nil),          // 16: declog.v1.EvidenceMessage
+	(*SignedBallot)(nil),             // 17: declog.v1.SignedBallot
+	(*BallotOffer)(nil),              // 18: declog.v1.BallotOffer
+	(*BallotReference)(nil),          // 19: declog.v1.BallotReference
+	(*Ping)(nil),                     // 20: declog.v1.Ping
+	(*PayloadPart)(nil),              // 21: declog.v1.PayloadPart
+	(*AbbreviatedProposal)(nil),      // 22: declog.v1.AbbreviatedProposal
+	(*ArchiveMessage)(nil),           // 23: declog.v1.ArchiveMessage
+	(*RationaleMessage)(nil),         // 24: declog.v1.RationaleMessage
+	(*Probe)(nil),                    // 25: declog.v1.Probe
+	(*ProbeAnswer)(nil),              // 26: declog.v1.ProbeAnswer
+	(*LoadReport)(nil),               // 27: declog.v1.LoadReport
+	(*ProveConsistencyRequest)(nil),  // 28: declog.v1.ProveConsistencyRequest
+	(*QuorumCertificate)(nil),        // 29: declog.v1.QuorumCertificate
+	(*Block)(nil),                    // 30: declog.v1.Block
+	(*ProveConsistencyResponse)(nil), // 31: declog.v1.ProveConsistencyResponse
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
-	14, // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
-	15, // 1: declog.v1.PeerMessage.evidence:type_name -> declog.v1.EvidenceMessage
-	16, // 2: declog.v1.PeerMessage.ballot:type_name -> declog.v1.SignedBallot
-	16, // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
-	17, // 4: declog.v1.PeerMessage.ballot_offer:type_name -> declog.v1.BallotOffer
-	18, // 5: declog.v1.PeerMessage.ballot_request:type_name -> declog.v1.BallotReference
-	19, // 6: declog.v1.PeerMessage.ping:type_name -> declog.v1.Ping
-	19, // 7: declog.v1.PeerMessage.ping_answer:type_name -> declog.v1.Ping
-	20, // 8: declog.v1.PeerMessage.payload_part:type_name -> declog.v1.PayloadPart
-	21, // 9: declog.v1.PeerMessage.abbreviated_proposal:type_name -> declog.v1.AbbreviatedProposal
+	15, // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
+	16, // 1: declog.v1.PeerMessage.evidence:type_name -> declog.v1.EvidenceMessage
+	17, // 2: declog.v1.PeerMessage.ballot:type_name -> declog.v1.SignedBallot
+	17, // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
+	18, // 4: declog.v1.PeerMessage.ballot_offer:type_name -> declog.v1.BallotOffer
+	19, // 5: declog.v1.PeerMessage.ballot_request:type_name -> declog.v1.BallotReference
+	20, // 6: declog.v1.PeerMessage.ping:type_name -> declog.v1.Ping
+	20, // 7: declog.v1.PeerMessage.ping_answer:type_name -> declog.v1.Ping
+	21, // 8: declog.v1.PeerMessage.payload_part:type_name -> declog.v1.PayloadPart
+	22, // 9: declog.v1.PeerMessage.abbreviated_proposal:type_name -> declog.v1.AbbreviatedProposal
 	1,  // 10: declog.v1.PeerMessage.relayed:type_name -> declog.v1.RelayedMessage
 	2,  // 11: declog.v1.PeerMessage.relay_gap:type_name -> declog.v1.RelayGap
-	5,  // 12: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
-	11, // 13: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
-	22, // 14: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
-	23, // 15: declog.v1.PeerMessage.rationale:type_name -> declog.v1.RationaleMessage
-	24, // 16: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
-	25, // 17: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
-	26, // 18: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
-	4,  // 19: declog.v1.PeerMessage.handover_report:type_name -> declog.v1.HandoverReport
-	3,  // 20: declog.v1.PeerMessage.configuration_poll:type_name -> declog.v1.ConfigurationPoll
-	3,  // 21: declog.v1.PeerMessage.configuration_answer:type_name -> declog.v1.ConfigurationPoll
-	8,  // 22: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
-	9,  // 23: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
-	10, // 24: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
-	27, // 25: declog.v1.SyncRequest.consistency:type_name -> declog.v1.ProveConsistencyRequest
-	6,  // 26: declog.v1.SyncRequest.snapshot_refusal:type_name -> declog.v1.SnapshotRefusal
-	28, // 27: declog.v1.SyncRequest.fork_certificate:type_name -> declog.v1.QuorumCertificate
-	13, // 28: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	29, // 29: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	12, // 30: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
-	30, // 31: declog.v1.SyncResponse.consistency:type_name -> declog.v1.ProveConsistencyResponse
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	3,  // 12: declog.v1.PeerMessage.lost_time_report:type_name -> declog.v1.LostTimeReport
+	6,  // 13: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
+	12, // 14: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
+	23, // 15: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
+	24, // 16: declog.v1.PeerMessage.rationale:type_name -> declog.v1.RationaleMessage
+	25, // 17: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
+	26, // 18: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
+	27, // 19: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
+	5,  // 20: declog.v1.PeerMessage.handover_report:type_name -> declog.v1.HandoverReport
+	4,  // 21: declog.v1.PeerMessage.configuration_poll:type_name -> declog.v1.ConfigurationPoll
+	4,  // 22: declog.v1.PeerMessage.configuration_answer:type_name -> declog.v1.ConfigurationPoll
+	9,  // 23: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
+	10, // 24: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
+	11, // 25: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
+	28, // 26: declog.v1.SyncRequest.consistency:type_name -> declog.v1.ProveConsistencyRequest
+	7,  // 27: declog.v1.SyncRequest.snapshot_refusal:type_name -> declog.v1.SnapshotRefusal
+	29, // 28: declog.v1.SyncRequest.fork_certificate:type_name -> declog.v1.QuorumCertificate
+	14, // 29: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	30, // 30: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	13, // 31: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
+	31, // 32: declog.v1.SyncResponse.consistency:type_name -> declog.v1.ProveConsistencyResponse
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -1495,6 +1560,7 @@ func file_declog_v1_peer_proto_init() {
 		(*PeerMessage_AbbreviatedProposal)(nil),
 		(*PeerMessage_Relayed)(nil),
 		(*PeerMessage_RelayGap)(nil),
+		(*PeerMessage_LostTimeReport)(nil),
 		(*PeerMessage_SyncRequest)(nil),
 		(*PeerMessage_SyncResponse)(nil),
 		(*PeerMessage_Archive)(nil),
@@ -1506,7 +1572,7 @@ func file_declog_v1_peer_proto_init() {
 		(*PeerMessage_ConfigurationPoll)(nil),
 		(*PeerMessage_ConfigurationAnswer)(nil),
 	}
-	file_declog_v1_peer_proto_msgTypes[5].OneofWrappers = []any{
+	file_declog_v1_peer_proto_msgTypes[6].OneofWrappers = []any{
 		(*SyncRequest_SnapshotParts)(nil),
 		(*SyncRequest_Entries)(nil),
 		(*SyncRequest_Blocks)(nil),
@@ -1520,7 +1586,7 @@ func file_declog_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_peer_proto_rawDesc), len(file_declog_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

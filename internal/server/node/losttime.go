@@ -1,0 +1,77 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/clock"
+)
+
+const (
+	// The meter sleeps for a random time around meanSampleInterval, so that it cannot follow the period of a CPU quota.
+	meanSampleInterval = 100 * time.Millisecond
+	// lostTimeSampleCount samples cover about five seconds.
+	lostTimeSampleCount = 48
+	// minStallTime exceeds the time for which Go's scheduler lets busy goroutines delay a timer.
+	minStallTime = 25 * time.Millisecond
+)
+
+// lostTimeMeter estimates the share of the time in which the host does not run the process, whatever the process does.
+// That is the greater of two shares: the CPU time that the hypervisor steals, and the sleeps that end much too late.
+// One long pause counts as one sleep. It is safe for concurrent use.
+type lostTimeMeter struct {
+	mutex sync.Mutex
+	// samples is oldest first.
+	samples []lostTimeSample
+}
+
+type lostTimeSample struct {
+	isLate bool
+	// stolenSeconds and totalSeconds are the host's counters for all CPUs.
+	stolenSeconds, totalSeconds float64
+}
+
+// measureLostTime runs until ctx ends.
+func (m *lostTimeMeter) measureLostTime(ctx context.Context) {
+	const samplesPerRead = 8
+	var sample lostTimeSample
+	for count := 0; ; count++ {
+		duration, startedAt := meanSampleInterval/2+rand.N(meanSampleInterval), time.Now()
+		if !clock.Sleep(ctx, duration) {
+			return
+		}
+		if sample.isLate = time.Since(startedAt)-duration >= minStallTime; count%samplesPerRead == 0 {
+			sample.stolenSeconds, sample.totalSeconds = readStolenTime()
+		}
+		m.addSample(sample)
+	}
+}
+
+func (m *lostTimeMeter) addSample(sample lostTimeSample) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.samples = append(slices.Delete(m.samples, 0, len(m.samples)/lostTimeSampleCount), sample)
+}
+
+// getLostShare returns 0 until the meter has all samples.
+func (m *lostTimeMeter) getLostShare() float64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.samples) < lostTimeSampleCount {
+		return 0
+	}
+	lateCount, first, last := 0, m.samples[0], m.samples[len(m.samples)-1]
+	for _, sample := range m.samples {
+		if sample.isLate {
+			lateCount++
+		}
+	}
+	share := float64(lateCount) / lostTimeSampleCount
+	if first.totalSeconds > 0 && last.totalSeconds > first.totalSeconds {
+		share = max(share, (last.stolenSeconds-first.stolenSeconds)/(last.totalSeconds-first.totalSeconds))
+	}
+	return share
+}
