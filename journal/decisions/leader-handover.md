@@ -1,0 +1,24 @@
+# A leader on a slow host
+
+## Problem
+
+On 64 VMs at 2,000 proposals/s, the same leader gave rounds of 15 ms while its host stole 1.5% of its CPU time, 21.7 ms at 10%, and 26 to 29 ms at 22%.
+The p50 rose from 167 to 241 ms at 10%. The median host lost 2.6%, and the one at the 90th percentile 19% to 27%. No timeout comes near such rounds, so a slow leader stayed for good.
+
+## Options
+
+| Signal | Result |
+|---|---|
+| The followers complain about long rounds | They cannot tell the leader's host from the load or the network, and liars could help to end an honest term |
+| The leader compares its own vote's delay with the followers' | A stopped process sees its own vote and theirs late alike. At 10% of stolen time its own vote still comes first |
+| It compares its execution time, or the lateness of its loop, with theirs | A leader's loop was 56% to 62% busy and the median follower's 33% to 38%. Under load every leader would look slow, and each would resign in turn |
+| **It compares the time that the hosts lose** | Chosen. Stolen time and the lateness of a separate goroutine hardly depend on the role |
+
+The first three were only argued. The leader decides alone, and a leader may always resign, so consensus needed no new rule.
+Only followers that lose time report it, so a healthy cluster sends nothing. The sleeps have random lengths, because a fixed one falls into step with the period of a CPU quota.
+
+The next leader is not chosen, and may be slow too. It then resigns after 3 s.
+
+## Results
+
+RESULTS
