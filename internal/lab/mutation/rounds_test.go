@@ -7,11 +7,13 @@ func init() {
 			"a reserved vote awaits the comparison of its checkpoint",
 			[]patch{{voterFile, "c.storeBlock(proposal.id, proposal.block, parent)\n\tc.voter.reservedView",
 				"c.voter.candidate = c.storeBlock(proposal.id, proposal.block, parent)\n\tc.voter.reservedView"}},
-			simPackage, "TestInvalidProposalGetsNoVoteBeforeOrAfterAPowerLoss", "voted for the block with a wrong checkpoint",
+			simPackage, "TestInvalidProposalGetsNoVoteBeforeOrAfterAPowerLoss",
+			"voted for the block with a wrong checkpoint",
 		},
 		{
 			"the stored state has the reserved view",
-			[]patch{{"internal/protocol/consensus/core.go", "c.getStoredView().encode()", "c.voter.votedView.encode()"}},
+			[]patch{{"internal/protocol/consensus/core.go", "c.getStoredView().encode()",
+				"c.voter.votedView.encode()"}},
 			consensusPackage, "TestRandomFaults", "before the block and the safety state were durable",
 		},
 		{

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/net/blockstream"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -62,7 +63,7 @@ func TestBlockThatTheLeaderExecutedAheadIsOrphanedWithoutATrace(t *testing.T) {
 					orphanHeight := (height/snapshotIntervalBlocks+2)*snapshotIntervalBlocks + heightOffset
 					s.network.dropsMessage = func(message *pb.PeerMessage) bool {
 						header := message.GetConsensus().GetProposal().GetBlock().GetHeader()
-						certified := message.GetConsensus().GetUpdate().GetCertificates().GetHighestCertificate().GetHeader()
+						certified := blockstream.FindCertificate(message).GetHeader()
 						return header.GetTerm() == term && header.GetHeight() >= orphanHeight ||
 							dropsCertificate && certified.GetTerm() == term && certified.GetHeight() == orphanHeight-1
 					}
@@ -191,7 +192,8 @@ func TestInvalidProposalGetsNoVoteBeforeOrAfterAPowerLoss(t *testing.T) {
 	}
 }
 
-// Only the leader and the ingress get the certificate of the block with the attempt, and the next term drops that block.
+// Only the leader and the ingress get the certificate of the block with the attempt, and the next term drops that
+// block.
 func TestRollbackKeepsThePendingRequests(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
@@ -203,8 +205,10 @@ func TestRollbackKeepsThePendingRequests(t *testing.T) {
 		for _, n := range s.listOthers([]*node{leader, ingress}) {
 			n.filterMessages(func(sender int, message *pb.PeerMessage) *pb.PeerMessage {
 				certified := message.GetConsensus().GetUpdate().GetCertificates().GetHighestCertificate().GetHeader()
-				isIsolated = isIsolated || hasExecuted(leader) || hasAttempt(s.checker.blocks[signing.HashBlockHeader(certified)])
-				isOrphanKnown := sender == leader.validator || sender == ingress.validator && message.GetConsensus() != nil
+				block := s.checker.blocks[signing.HashBlockHeader(certified)]
+				isIsolated = isIsolated || hasExecuted(leader) || hasAttempt(block)
+				isOrphanKnown := sender == leader.validator ||
+					sender == ingress.validator && message.GetConsensus() != nil
 				if isIsolated && isOrphanKnown && n.process.replica.GetStatus().GetTerm() == term {
 					return nil
 				}
@@ -222,7 +226,7 @@ func TestRollbackKeepsThePendingRequests(t *testing.T) {
 		leader.kill()
 		outcome := pending.waitForOutcome(3 * time.Second)
 		s.checker.checkReplicas()
-		if finalized := s.checker.blocks[s.checker.finalizedIDs[orphanHeight-1]].GetHeader(); finalized.GetTerm() == term {
+		if s.checker.blocks[s.checker.finalizedIDs[orphanHeight-1]].GetHeader().GetTerm() == term {
 			s.failf("block %d is of term %d, expected a later term", orphanHeight, term)
 		}
 		if outcome != pb.Outcome_OUTCOME_COMMITTED || pending.attemptCount != 1 {

@@ -104,7 +104,8 @@ func (p *process) transmit(receiver *node, lane runloop.Lane, message, onWire *p
 		if conditions.relays != nil {
 			author, received = target.getRelay().ReceiveMessage(author, received)
 		}
-		if decoded := target.receivedStreams[author].DecodeMessage(received); decoded != nil && decoded.GetPayloadPart() == nil {
+		decoded := target.receivedStreams[author].DecodeMessage(received)
+		if decoded != nil && decoded.GetPayloadPart() == nil {
 			target.chargeReception(lane, decoded)
 			target.handler.HandleMessage(author, decoded)
 		}

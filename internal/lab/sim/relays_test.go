@@ -45,7 +45,8 @@ func (l relayLinks) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
 }
 
 func (l relayLinks) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
-	if relayed, relays := message.GetRelayed(), l.network.relays; relayed != nil && int(relayed.GetRoute()[peer]) != peer {
+	relayed, relays := message.GetRelayed(), l.network.relays
+	if relayed != nil && int(relayed.GetRoute()[peer]) != peer {
 		if slices.Contains(relays.liars, l.node) {
 			relays.droppedCount++
 			return
@@ -71,9 +72,10 @@ func TestRelaysThatDropBlocksCostNoTermAndLittleTime(t *testing.T) {
 		}
 		relays.liars = liars
 		faulty := s.measureLatencies(ingresses, interval, 400*time.Millisecond)
-		t.Logf("the maximum is %v with and %v without %d drops", slices.Max(faulty), slices.Max(healthy), relays.droppedCount)
+		t.Logf("the maximum is %v with and %v without %d drops",
+			slices.Max(faulty), slices.Max(healthy), relays.droppedCount)
 		if relays.droppedCount == 0 || s.getTerm() != term || slices.Max(faulty) > 2*slices.Max(healthy) {
-			s.failf("after %d drops, the term is %d and a decision took %v, expected drops, term %d and at most twice %v",
+			s.failf("%d drops gave term %d and a decision of %v, expected drops, term %d and at most twice %v",
 				relays.droppedCount, s.getTerm(), slices.Max(faulty), term, slices.Max(healthy))
 		}
 		s.checker.checkReplicas()

@@ -28,7 +28,8 @@ func TestLeaderOnASlowHostHandsOverUnlessAllHostsAreSlow(t *testing.T) {
 				}
 				latencies := s.measureLatencies(s.nodes, 50*time.Millisecond, 12*time.Second)
 				slowest, median := latencies[len(latencies)-1], latencies[len(latencies)/2]
-				if t.Logf("median %v, maximum %v", median, slowest); s.getTerm()-term != test.expectedTermCount || slowest > 3*median {
+				t.Logf("median %v, maximum %v", median, slowest)
+				if s.getTerm()-term != test.expectedTermCount || slowest > 3*median {
 					s.failf("%d terms ended and a decision took %v, expected %d and at most 3 times %v",
 						s.getTerm()-term, slowest, test.expectedTermCount, median)
 				}

@@ -90,7 +90,8 @@ func TestFoundCertificateIsThatOfTheDecodedProposal(t *testing.T) {
 			decoded = receiver.DecodeMessage(received)
 		}
 		if len(found) != 1 || found[0] != decoded.GetConsensus().GetProposal().GetBlock().GetParentCertificate() {
-			t.Errorf("messages %v have %d certificates, expected one with the address of the proposal's", sentIndexes, len(found))
+			t.Errorf("messages %v have %d certificates, expected one with the address of the proposal's",
+				sentIndexes, len(found))
 		}
 	}
 }

@@ -20,7 +20,8 @@ const (
 	relayedRoundCount = 3
 	// maxGroupSize bounds the copies that a leader can make a relay send.
 	maxGroupSize = 16
-	// maxRelayedFieldCount bounds the memory of a decoded message. A timeout certificate has a few fields per validator.
+	// maxRelayedFieldCount bounds the memory of a decoded message. A timeout certificate has a few fields per
+	// validator.
 	maxRelayedFieldCount = 1 << 12
 	// A relay forwards at most relayBytesPerSecond of a leader's messages, after a burst of one largest block. Each
 	// counts as at least minRelayedBytes. A lying leader thus cannot fill the connections between its followers.
@@ -113,7 +114,9 @@ func (r *Relay) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
 }
 
 func (r *Relay) sendAlongRoute(sent *round, encoded *pb.PeerMessage) {
-	relayed := &pb.RelayedMessage{Term: sent.term, Round: sent.number, Route: sent.route, Encoded: signing.Marshal(encoded)}
+	relayed := &pb.RelayedMessage{
+		Term: sent.term, Round: sent.number, Route: sent.route, Encoded: signing.Marshal(encoded),
+	}
 	relayed.Signature = r.config.Signer.Sign(r.buildSignedMessage(relayed))
 	wrapped := &pb.PeerMessage{Body: &pb.PeerMessage_Relayed{Relayed: relayed}}
 	for _, relay := range sent.relays {
@@ -149,7 +152,8 @@ func (r *Relay) ReceiveMessage(peer int, message *pb.PeerMessage) (author int, r
 	if author, received = peer, message; message.GetRelayed() != nil {
 		author, received = r.receiveRelayed(peer, message)
 	}
-	vote, gap, header := received.GetConsensus().GetVote(), received.GetRelayGap(), findProposal(received).GetBlock().GetHeader()
+	vote, gap := received.GetConsensus().GetVote(), received.GetRelayGap()
+	header := findProposal(received).GetBlock().GetHeader()
 	if vote == nil && gap == nil && header == nil {
 		return author, received
 	}
@@ -187,7 +191,8 @@ func (r *Relay) receiveRelayed(peer int, message *pb.PeerMessage) (author int, r
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	stream := &r.streams[relayed.GetRound()%relayedRoundCount]
-	switch order := cmp.Or(cmp.Compare(relayed.GetTerm(), stream.term), cmp.Compare(relayed.GetRound(), stream.round)); {
+	order := cmp.Or(cmp.Compare(relayed.GetTerm(), stream.term), cmp.Compare(relayed.GetRound(), stream.round))
+	switch {
 	case order < 0 || leader != r.leader:
 		return peer, nil
 	case order > 0:
@@ -200,8 +205,8 @@ func (r *Relay) receiveRelayed(peer int, message *pb.PeerMessage) (author int, r
 }
 
 func (r *Relay) isSignedBy(leader int, relayed *pb.RelayedMessage) bool {
-	committee := r.config.Committee
-	claim := signing.Claim{Key: committee.Keys[leader], Message: r.buildSignedMessage(relayed), Signature: relayed.GetSignature()}
+	committee, message := r.config.Committee, r.buildSignedMessage(relayed)
+	claim := signing.Claim{Key: committee.Keys[leader], Message: message, Signature: relayed.GetSignature()}
 	return committee.Verifier.Verify(claim)[0]
 }
 
@@ -217,7 +222,7 @@ func (r *Relay) forwardMessage(message *pb.PeerMessage) {
 }
 
 func (r *Relay) spendBudget(byteCount int) bool {
-	getDuration := func(byteCount int) time.Duration { return time.Duration(byteCount) * time.Second / relayBytesPerSecond }
+	getDuration := func(size int) time.Duration { return time.Duration(size) * time.Second / relayBytesPerSecond }
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := r.config.Scheduler.GetElapsed()
@@ -235,8 +240,11 @@ func (r *Relay) recordProposal(header *pb.BlockHeader) {
 		if header.GetRound() <= r.proposed.GetRound() {
 			return
 		}
-		if gap := (&pb.RelayGap{Term: header.GetTerm(), Round: header.GetRound() - 1}); gap.GetRound() > r.proposed.GetRound() {
-			r.config.Network.Send(r.leader, runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_RelayGap{RelayGap: gap}})
+		if header.GetRound() > r.proposed.GetRound()+1 {
+			gap := &pb.PeerMessage_RelayGap{
+				RelayGap: &pb.RelayGap{Term: header.GetTerm(), Round: header.GetRound() - 1},
+			}
+			r.config.Network.Send(r.leader, runloop.LaneOrdering, &pb.PeerMessage{Body: gap})
 		}
 	}
 	r.proposed = header

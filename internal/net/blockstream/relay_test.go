@@ -126,7 +126,8 @@ func (c *relayCluster) deliverMessage(sender, receiver int, message *pb.PeerMess
 	if header == nil {
 		return
 	}
-	if author != 0 || received.GetAbbreviatedProposal() == nil && !proto.Equal(received, c.proposals[header.GetRound()]) {
+	isIntact := received.GetAbbreviatedProposal() != nil || proto.Equal(received, c.proposals[header.GetRound()])
+	if author != 0 || !isIntact {
 		c.t.Fatalf("validator %d got a proposal of validator %d that the leader has not sent", receiver, author)
 	}
 	if header.GetRound() == c.round {
@@ -142,7 +143,8 @@ func (c *relayCluster) runRound() time.Duration {
 	c.round++
 	payload := bytes.Repeat([]byte{byte(c.round)}, 2*testPartBytes)
 	digest := signing.HashPayload(payload)
-	block := &pb.Block{Header: &pb.BlockHeader{Term: testTerm, Round: c.round, PayloadDigest: digest[:]}, Payload: payload}
+	header := &pb.BlockHeader{Term: testTerm, Round: c.round, PayloadDigest: digest[:]}
+	block := &pb.Block{Header: header, Payload: payload}
 	proposal := &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Proposal{Proposal: &pb.BlockProposal{Block: block}}}
 	c.proposal = &pb.PeerMessage{Body: &pb.PeerMessage_Consensus{Consensus: proposal}}
 	c.proposals[c.round], c.receivers, c.voters = c.proposal, validatorset.Set{}, validatorset.Set{}
@@ -214,13 +216,13 @@ func TestPartsOfTheNextRoundMayOvertakeAProposal(t *testing.T) {
 }
 
 func TestRelayCannotChangeOrRedirectAMessage(t *testing.T) {
-	for name, corrupt := range map[string]func(relayed *pb.RelayedMessage, receiver, relay int){
-		"content":   func(relayed *pb.RelayedMessage, _, _ int) { relayed.Encoded[len(relayed.Encoded)/2]++ },
-		"round":     func(relayed *pb.RelayedMessage, _, _ int) { relayed.Round += relayedRoundCount },
-		"term":      func(relayed *pb.RelayedMessage, _, _ int) { relayed.Term++ },
-		"signature": func(relayed *pb.RelayedMessage, _, _ int) { relayed.Signature = nil },
-		"route":     func(relayed *pb.RelayedMessage, receiver, _ int) { relayed.Route[receiver] = byte(receiver) },
-		"no route":  func(relayed *pb.RelayedMessage, _, _ int) { relayed.Route = nil },
+	for name, corrupt := range map[string]func(relayed *pb.RelayedMessage, receiver int){
+		"content":   func(relayed *pb.RelayedMessage, _ int) { relayed.Encoded[len(relayed.Encoded)/2]++ },
+		"round":     func(relayed *pb.RelayedMessage, _ int) { relayed.Round += relayedRoundCount },
+		"term":      func(relayed *pb.RelayedMessage, _ int) { relayed.Term++ },
+		"signature": func(relayed *pb.RelayedMessage, _ int) { relayed.Signature = nil },
+		"route":     func(relayed *pb.RelayedMessage, receiver int) { relayed.Route[receiver] = byte(receiver) },
+		"no route":  func(relayed *pb.RelayedMessage, _ int) { relayed.Route = nil },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startRelayCluster(t)
@@ -229,7 +231,7 @@ func TestRelayCannotChangeOrRedirectAMessage(t *testing.T) {
 			c.rewriteMessage = func(sender, receiver int, message *pb.PeerMessage) (*pb.PeerMessage, time.Duration) {
 				if sender == liar && message.GetRelayed() != nil {
 					message = proto.CloneOf(message)
-					corrupt(message.GetRelayed(), receiver, liar)
+					corrupt(message.GetRelayed(), receiver)
 				}
 				return message, 0
 			}
@@ -302,7 +304,8 @@ func TestRelaysThatDropBlocksAreExcluded(t *testing.T) {
 func TestFollowerThatOnlyReachesTheLeaderGetsItsBlocksDirectly(t *testing.T) {
 	const isolated = testValidatorCount - 1
 	c := startRelayCluster(t)
-	c.dropInGroups(validatorset.NewRange(testValidatorCount).Subtract(validatorset.New(0)), func(member int) bool { return member == isolated })
+	followers := validatorset.NewRange(testValidatorCount).Subtract(validatorset.New(0))
+	c.dropInGroups(followers, func(member int) bool { return member == isolated })
 	for range 4 * recentRoundCount {
 		c.runRound()
 	}
@@ -345,9 +348,9 @@ func TestLeaderCannotMakeARelayFloodItsPeers(t *testing.T) {
 		c.sentCounts[relay] = 0
 		route := make([]byte, testValidatorCount)
 		copy(route[relay:], bytes.Repeat([]byte{relay}, test.groupSize+1))
-		relayed := &pb.RelayedMessage{Route: route, Encoded: make([]byte, messageBytes)}
+		relayed := wrapRelayed(route, make([]byte, messageBytes))
 		for range 20 {
-			c.relays[relay].ReceiveMessage(test.sender, &pb.PeerMessage{Body: &pb.PeerMessage_Relayed{Relayed: relayed}})
+			c.relays[relay].ReceiveMessage(test.sender, relayed)
 		}
 		if c.sentCounts[relay] != test.expectedCount {
 			t.Errorf("%s: the relay sent %d messages, expected %d", name, c.sentCounts[relay], test.expectedCount)
@@ -358,18 +361,24 @@ func TestLeaderCannotMakeARelayFloodItsPeers(t *testing.T) {
 // FuzzReceiveMessage requires that no follower can speak in the name of another validator.
 func FuzzReceiveMessage(f *testing.F) {
 	c := startRelayCluster(f)
-	relayed := &pb.RelayedMessage{Route: bytes.Repeat([]byte{1}, testValidatorCount), Encoded: signing.Marshal(c.proposal)}
-	f.Add(uint8(1), uint8(2), signing.Marshal(&pb.PeerMessage{Body: &pb.PeerMessage_Relayed{Relayed: relayed}}))
-	f.Add(uint8(0), uint8(1), signing.Marshal(&pb.PeerMessage{Body: &pb.PeerMessage_Relayed{Relayed: relayed}}))
-	f.Add(uint8(1), uint8(0), signing.Marshal(&pb.PeerMessage{Body: &pb.PeerMessage_RelayGap{RelayGap: &pb.RelayGap{Term: testTerm}}}))
+	relayed := signing.Marshal(wrapRelayed(bytes.Repeat([]byte{1}, testValidatorCount), signing.Marshal(c.proposal)))
+	gap := &pb.PeerMessage_RelayGap{RelayGap: &pb.RelayGap{Term: testTerm, Round: c.round}}
+	f.Add(uint8(1), uint8(2), relayed)
+	f.Add(uint8(0), uint8(1), relayed)
+	f.Add(uint8(1), uint8(0), signing.Marshal(&pb.PeerMessage{Body: gap}))
 	f.Fuzz(func(t *testing.T, sender, receiver uint8, encoded []byte) {
 		message := &pb.PeerMessage{}
 		if signing.Unmarshal(encoded, message) != nil {
 			return
 		}
 		c.events = nil
-		if author, received := c.relays[receiver%testValidatorCount].ReceiveMessage(int(sender), message); received != nil && author != int(sender) {
+		author, received := c.relays[receiver%testValidatorCount].ReceiveMessage(int(sender), message)
+		if received != nil && author != int(sender) {
 			t.Errorf("a message of validator %d is attributed to validator %d", sender, author)
 		}
 	})
+}
+
+func wrapRelayed(route, encoded []byte) *pb.PeerMessage {
+	return &pb.PeerMessage{Body: &pb.PeerMessage_Relayed{Relayed: &pb.RelayedMessage{Route: route, Encoded: encoded}}}
 }

@@ -31,7 +31,8 @@ const (
 	// One round in probePeriod has no relays. If the others need maxSlowdown times as long for a quorum in
 	// comparedProbeCount periods, the next suspendedRoundCount rounds have none.
 	probePeriod, comparedProbeCount, maxSlowdown, suspendedRoundCount = 32, 8, 1.25, 2048
-	// A proposal is sent again directly after resendFactor times the mean time to a quorum, but at least minResendTimeout.
+	// A proposal is sent again directly after resendFactor times the mean time to a quorum, but at least
+	// minResendTimeout.
 	resendFactor, minResendTimeout = 3, 30 * time.Millisecond
 	// averagedRoundCount is about the number of rounds in that mean.
 	averagedRoundCount = 8
@@ -120,7 +121,8 @@ func (r *router) finishRound(header *pb.BlockHeader) {
 	proposed.blockID, proposed.proposedAt = signing.HashBlockHeader(header), r.config.Scheduler.GetElapsed()
 	r.next = &round{term: header.GetTerm(), number: header.GetRound() + 1}
 	isLarge := proposed.byteCount*r.config.Committee.GetSize() >= minRoutedBytes
-	if isLarge && len(r.recent) > 0 && !r.config.SendsDirectly && r.next.number >= max(firstRoutedRound, r.suspendedUntilRound) {
+	isDue := len(r.recent) > 0 && r.next.number >= max(firstRoutedRound, r.suspendedUntilRound)
+	if isLarge && isDue && !r.config.SendsDirectly {
 		r.routeNextRound()
 	}
 	r.recent = slices.Insert(r.recent[:min(len(r.recent), recentRoundCount-1)], 0, proposed)
@@ -140,7 +142,8 @@ func (r *router) routeNextRound() {
 	for peer := range next.route {
 		next.route[peer] = byte(peer)
 	}
-	for position, member := range slices.DeleteFunc(members, func(peer int) bool { return slices.Contains(next.relays, peer) }) {
+	members = slices.DeleteFunc(members, func(peer int) bool { return slices.Contains(next.relays, peer) })
+	for position, member := range members {
 		next.route[member] = byte(next.relays[position%relayCount])
 	}
 }
@@ -207,7 +210,8 @@ func (r *router) handleVote(peer int, blockID []byte) {
 
 func (r *router) handleGap(peer int, gap *pb.RelayGap) {
 	for _, sent := range r.recent {
-		if sent.term == gap.GetTerm() && sent.number == gap.GetRound() && sent.hasRelays() && int(sent.route[peer]) != peer {
+		isLost := sent.term == gap.GetTerm() && sent.number == gap.GetRound()
+		if isLost && sent.hasRelays() && int(sent.route[peer]) != peer {
 			r.excludeRelay(int(sent.route[peer]))
 		}
 	}

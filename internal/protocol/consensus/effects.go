@@ -45,7 +45,8 @@ type Persist struct {
 	MaySign bool
 }
 
-// PrepareSafetyFile announces the likely FileState of the next Persist. The host may start to write it to the safety file.
+// PrepareSafetyFile announces the likely FileState of the next Persist. The host may start to write it to the safety
+// file.
 type PrepareSafetyFile struct{ FileState *pb.SafetyState }
 
 // BuildPayload asks for a call of Core.Propose, before any other event, with at most MaxPayloadBytes.

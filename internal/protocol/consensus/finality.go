@@ -139,7 +139,8 @@ func (c *Core) HandleExecuted(id signing.Digest, checkpoint *pb.Checkpoint) {
 }
 
 // advanceExecutor executes the highest certified block ahead of the proposal that must carry its checkpoint.
-// After a finalization it first yields to the host, because the write of a proposal that has arrived can then overlap it.
+// After a finalization it first yields to the host, because the write of a proposal that has arrived can then
+// overlap it.
 func (c *Core) advanceExecutor() {
 	if e := &c.executor; e.hasFinalized {
 		e.hasFinalized, c.nextTick = false, c.now

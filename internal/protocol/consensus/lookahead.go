@@ -26,7 +26,8 @@ func (c *Core) canDeferFinality() bool {
 	p, e := &c.proposer, &c.executor
 	isParentExecuted := e.speculated != nil && e.speculated == p.node.parent && !e.isExecuting()
 	endsEpoch := p.lookaheadCheckpoint.GetEpochEnd() != nil || e.speculatedCheckpoint.GetEpochEnd() != nil
-	return p.lookaheadCheckpoint != nil && p.node.getView().round >= firstCheckpointRound && isParentExecuted && !endsEpoch
+	hasResult := p.lookaheadCheckpoint != nil && p.node.getView().round >= firstCheckpointRound
+	return hasResult && isParentExecuted && !endsEpoch
 }
 
 // limitDeferral ends the deferral unless the next proposal is about to leave. Clients wait for the finalization.

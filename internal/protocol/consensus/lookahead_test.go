@@ -59,7 +59,8 @@ func TestSafetyStateKeepsTheReservedView(t *testing.T) {
 	r, chain := newVotingReplica(t, 4)
 	block := r.buildBlock(chain[3], 1, "")
 	r.core.HandleMessage(r.now, 1, wrapProposal(block, nil))
-	if stored, expected := getView(r.core.GetSafetyState().GetVotedView()), getView(block.GetHeader()); stored != expected {
+	stored, expected := getView(r.core.GetSafetyState().GetVotedView()), getView(block.GetHeader())
+	if stored != expected {
 		t.Errorf("the safety state has view %v, expected %v", stored, expected)
 	}
 }

@@ -133,7 +133,8 @@ func (n *simulatedNode) runEvent(handle func()) {
 	handle()
 	n.applyEffects()
 	next := n.core.Tick(c.now, Demand{
-		HasWork: c.hasWork, HasRecords: c.hasWork, ExpectsBlock: c.hasWork, LacksDeciders: c.lacksDeciders, IsCongested: c.isCongested,
+		HasWork: c.hasWork, HasRecords: c.hasWork, ExpectsBlock: c.hasWork, LacksDeciders: c.lacksDeciders,
+		IsCongested: c.isCongested,
 	})
 	n.applyEffects()
 	if next < n.tickAt || n.tickAt <= c.now {

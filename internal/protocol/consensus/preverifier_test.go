@@ -59,7 +59,8 @@ func TestPreverifierBoundsTheWorkThatPeersCause(t *testing.T) {
 	forged.Signatures[0]++
 	preverifier.VerifyCertificate(2, valid)
 	verifier.requireCount(t, 0)
-	for _, certificate := range []*pb.QuorumCertificate{valid, proto.CloneOf(valid), forged, forged, r.certifyBlock(block)} {
+	certificates := []*pb.QuorumCertificate{valid, proto.CloneOf(valid), forged, forged, r.certifyBlock(block)}
+	for _, certificate := range certificates {
 		preverifier.VerifyCertificate(1, certificate)
 	}
 	verifier.requireCount(t, 2*3)

@@ -47,8 +47,10 @@ func TestInvalidProposalGetsNoVote(t *testing.T) {
 			if strings.Contains(name, "checkpoint") { // The write overlaps the execution that shows the fault.
 				expectedCount, expectedView = len(chain)+1, getView(block.GetHeader())
 			}
-			if storedView := getView(r.state.GetVotedView()); len(r.stored) != expectedCount || storedView != expectedView {
-				t.Errorf("%d blocks and view %v are stored, expected %d and %v", len(r.stored), storedView, expectedCount, expectedView)
+			storedView := getView(r.state.GetVotedView())
+			if len(r.stored) != expectedCount || storedView != expectedView {
+				t.Errorf("%d blocks and view %v are stored, expected %d and %v",
+					len(r.stored), storedView, expectedCount, expectedView)
 			}
 		})
 	}

@@ -5,7 +5,8 @@ import "time"
 const (
 	// minLostShare is the share of its time from which a leader's host lengthens the rounds by about a third.
 	minLostShare = 0.1
-	// LossReportInterval is the time between a follower's reports, and lossReportLifetime the time for which one counts.
+	// LossReportInterval is the time between a follower's reports, and lossReportLifetime the time for which one
+	// counts.
 	LossReportInterval, lossReportLifetime = time.Second, 3 * time.Second
 	// minHandoverInterval bounds the changes of the leader that one validator causes.
 	minHandoverInterval = time.Minute
@@ -19,7 +20,8 @@ const (
 type Handover struct {
 	// reports is indexed by validator.
 	reports []lossReport
-	// allowedAt is the earliest time of a resignation, as far as earlier ones matter. termStartedAt is that of EnterTerm.
+	// allowedAt is the earliest time of a resignation, as far as earlier ones matter. termStartedAt is that of
+	// EnterTerm.
 	allowedAt, termStartedAt time.Duration
 }
 

@@ -19,7 +19,9 @@ func TestLeaderResignsOnlyIfMostHostsAreMuchFaster(t *testing.T) {
 		"a slow minority":           {ownShare: 0.2, peerShare: 1, peerCount: 30, termAge: now, expected: true},
 		"half of the hosts as slow": {ownShare: 0.2, peerShare: 0.1, peerCount: 31, termAge: now},
 		"all hosts less slow":       {ownShare: 0.2, peerShare: 0.09, peerCount: 63, termAge: now, expected: true},
-		"expired reports":           {ownShare: 0.2, peerShare: 1, peerCount: 63, reportAge: 3 * time.Second, termAge: now, expected: true},
+		"expired reports": {
+			ownShare: 0.2, peerShare: 1, peerCount: 63, reportAge: 3 * time.Second, termAge: now, expected: true,
+		},
 	} {
 		handover := NewHandover(64)
 		handover.EnterTerm(now - test.termAge)

@@ -15,7 +15,9 @@ func TestLostShareIsTheGreaterOfStolenTimeAndLateSleeps(t *testing.T) {
 		var meter lostTimeMeter
 		for index := range test.sampleCount {
 			total := float64(index + 1)
-			meter.addSample(lostTimeSample{isLate: index < test.lateCount, stolenSeconds: test.stolenShare * total, totalSeconds: total})
+			meter.addSample(lostTimeSample{
+				isLate: index < test.lateCount, stolenSeconds: test.stolenShare * total, totalSeconds: total,
+			})
 		}
 		if share := meter.getLostShare(); share != test.expected {
 			t.Errorf("%s: the share is %v, expected %v", name, share, test.expected)

@@ -172,7 +172,7 @@ func (n *node) openStore() (*storage.Store, *storage.Recovered, error) {
 }
 
 // createTransport takes a nil loop for a node outside the committee.
-func (n *node) createTransport(loop *runloop.Loop, inspectMessage transport.MessageInspector) (*transport.Transport, error) {
+func (n *node) createTransport(loop *runloop.Loop, inspect transport.MessageInspector) (*transport.Transport, error) {
 	receiver, err := discovery.NewReceiver(n.key, n.log, n.handleEpochDelivery, n.handleEpochFork)
 	if err != nil {
 		return nil, err
@@ -181,7 +181,7 @@ func (n *node) createTransport(loop *runloop.Loop, inspectMessage transport.Mess
 		Scope: n.log.Committee.Scope, Peers: n.peers, Self: n.self, Key: n.key, EpochServer: receiver,
 		MaxBundleBytes: int(n.log.Parameters.GetMaxBundleBytes()), Loop: loop, SentBytes: &n.peerSentBytes, Logger: n.logger,
 		MaxUnfinishedBytes: n.memoryBudgetBytes / 8, SpoolDirectory: n.config.DataDirectory,
-		InspectMessage: inspectMessage,
+		InspectMessage: inspect,
 	})
 }
 

@@ -68,7 +68,8 @@ func TestSafetyWriterSavesARepeatedStateOnce(t *testing.T) {
 			scheduler.jobs[index]()
 		}
 		if !isDone || !slices.Equal(file.savedEpochs, test.expectedSave) {
-			t.Errorf("the writes are %v and done is %t, expected %v and true", file.savedEpochs, isDone, test.expectedSave)
+			t.Errorf("the writes are %v and done is %t, expected %v and true",
+				file.savedEpochs, isDone, test.expectedSave)
 		}
 	}
 }

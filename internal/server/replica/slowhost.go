@@ -22,7 +22,7 @@ func (r *Replica) checkLostTime() {
 	now, lostShare := r.environment.GetElapsed(), r.config.GetLostShare()
 	if r.leader == r.config.Self {
 		if r.HasUnfinalizedContent() && r.slowHost.handover.ShouldResign(now, lostShare) {
-			r.config.Logger.Warn("resigning as the leader, because this host loses more time than most", "lost_share", lostShare)
+			r.config.Logger.Warn("resigning, because this host loses more time than most", "lost_share", lostShare)
 			r.core.ResignTerm()
 		}
 	} else if leadermonitor.IsLossReportable(lostShare) && now >= r.slowHost.nextReportAt {
