@@ -21,4 +21,15 @@ The next leader is not chosen, and may be slow too. It then resigns after 3 s.
 
 ## Results
 
-RESULTS
+Eight validators shared four cores of a busy machine, at 40 proposals/s. The leader was stopped for 80 of every 100 ms. The table has the p50 in ms from 5 s later, in three alternating pairs of runs.
+
+| | Undisturbed | Slow leader | Undecided after 10 s, of 960 |
+|---|---|---|---|
+| Without the handover | 147, 171, 296 | 7,729, 693, 4,380 | 335, 0, 186 |
+| With it | 465, 171, 310 | 299, 423, 519 | 0, 0, 0 |
+
+The aim of at most 1.5 times the undisturbed p50 held in one run of three. After the handover the slow validator is a slow follower, and that alone doubled the p50 with so few validators.
+In two of the six runs, a slow follower even raised it above 5 s, and it did so for release 0.5 in two runs of two, at a load average of 65 to 110.
+
+With 8, 16 and 32 validators on those cores, of which the first and the last were overloaded, 25 s had 0, 0 and 1 changes of the leader. We did not record the cause of that one.
+In the simulator, a handover lengthens the slowest decision from 143 to between 147 and 157 ms.

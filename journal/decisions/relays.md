@@ -1,0 +1,29 @@
+# Relays for the leader's blocks
+
+## Problem
+
+With 64 VMs at 2,000 proposals/s, the leader sent 155 MB/s and the median validator 10. A follower needed about 5 ms for a vote, but the mean timely ballot arrived 10 ms after the proposal.
+That became 15 ms when the leader's host lost a tenth of its CPU time. A round sent about 36 KB to each follower, and shorter rounds send the fixed part of that more often.
+
+[Earlier relays](block-dissemination.md) forwarded from the loop, which was executing a block, rotated through slow hosts too, and had no answer to a relay that drops blocks. They were slower, and were removed.
+
+## Design
+
+| Question | Options | Choice |
+|---|---|---|
+| What is signed | The block's ID, or the whole message with its route | The message. The ID does not cover the parent's certificate, so a relay could corrupt that, and either the leader or the relay would be blamed for the other's fault. Consensus now sees only messages of the leader, and did not change |
+| Order | One sequence per term, or one stream per round | One stream per round. In the first version, a part of the next round that overtook a proposal made its receiver drop that proposal. By estimate, ordinary delays of relays would have excluded all of them within seconds |
+| Relays | The fastest voters, or a draw from those in the last two quorums | The draw. A liar can skip its sync, so all five would always be relays |
+| A relay that drops | Infer it from missing votes, or let the member report the gap | The report. Honest validators skip 3% of their votes. A false report excludes only the liar's own relay |
+| A relay that delays | A timeout for each group, or a comparison with direct rounds | The comparison, which also covers networks in which relays do not pay. A delay just below any timeout would otherwise last for good |
+
+A member that reaches only the leader first alternated between a group, in which it got nothing, and direct messages. A test found that, and such a member is now excluded from the groups for a growing time.
+
+The simulator runs the same `Relay`, but only in scenarios that ask for it, because its filters do not see into a relayed message.
+
+## Results
+
+In the simulator, with links of about 300 MB/s and no CPU time, the leader's bytes per decision fell from 46 to 13 KB. The round stayed at 11.6 ms and the p50 at 71 ms, in one run each without rationales.
+With five of the fastest validators dropping all that they should forward, the slowest decision took 115 ms, against 121 ms before, and no term ended.
+
+RESULTS
