@@ -8,6 +8,8 @@ const (
 	// LossReportInterval is the time between a follower's reports, and lossReportLifetime the time for which one
 	// counts.
 	LossReportInterval, lossReportLifetime = time.Second, 3 * time.Second
+	// minTermAge lets the first reports of a term reach its leader.
+	minTermAge = 600 * time.Millisecond
 	// minHandoverInterval bounds the changes of the leader that one validator causes.
 	minHandoverInterval = time.Minute
 )
@@ -48,7 +50,7 @@ func (h *Handover) EnterTerm(now time.Duration) { h.termStartedAt = now }
 
 // ShouldResign takes the leader's own share. The caller must resign if the result is true.
 func (h *Handover) ShouldResign(now time.Duration, lostShare float64) bool {
-	if lostShare < minLostShare || now < max(h.allowedAt, h.termStartedAt+lossReportLifetime) {
+	if lostShare < minLostShare || now < max(h.allowedAt, h.termStartedAt+minTermAge) {
 		return false
 	}
 	slowCount := 1

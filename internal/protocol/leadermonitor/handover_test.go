@@ -15,7 +15,7 @@ func TestLeaderResignsOnlyIfMostHostsAreMuchFaster(t *testing.T) {
 	}{
 		"a slow host":               {ownShare: 0.2, termAge: now, expected: true},
 		"a small loss":              {ownShare: 0.09, termAge: now},
-		"a new term":                {ownShare: 0.2, termAge: 2 * time.Second},
+		"a new term":                {ownShare: 0.2, termAge: time.Second / 2},
 		"a slow minority":           {ownShare: 0.2, peerShare: 1, peerCount: 30, termAge: now, expected: true},
 		"half of the hosts as slow": {ownShare: 0.2, peerShare: 0.1, peerCount: 31, termAge: now},
 		"all hosts less slow":       {ownShare: 0.2, peerShare: 0.09, peerCount: 63, termAge: now, expected: true},

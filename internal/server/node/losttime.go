@@ -13,8 +13,8 @@ import (
 const (
 	// The meter sleeps for a random time around meanSampleInterval, so that it cannot follow the period of a CPU quota.
 	meanSampleInterval = 100 * time.Millisecond
-	// lostTimeSampleCount samples cover about five seconds.
-	lostTimeSampleCount = 48
+	// Late sleeps count over about five seconds. Stolen time is exact, and counts over about two.
+	lostTimeSampleCount, stolenTimeSampleCount = 48, 20
 	// minStallTime exceeds the time for which Go's scheduler lets busy goroutines delay a timer.
 	minStallTime = 25 * time.Millisecond
 )
@@ -36,7 +36,7 @@ type lostTimeSample struct {
 
 // measureLostTime runs until ctx ends.
 func (m *lostTimeMeter) measureLostTime(ctx context.Context) {
-	const samplesPerRead = 8
+	const samplesPerRead = 4
 	var sample lostTimeSample
 	for count := 0; ; count++ {
 		duration, startedAt := meanSampleInterval/2+rand.N(meanSampleInterval), time.Now()
@@ -56,14 +56,14 @@ func (m *lostTimeMeter) addSample(sample lostTimeSample) {
 	m.samples = append(slices.Delete(m.samples, 0, len(m.samples)/lostTimeSampleCount), sample)
 }
 
-// getLostShare returns 0 until the meter has all samples.
+// getLostShare returns 0 until the meter has stolenTimeSampleCount samples.
 func (m *lostTimeMeter) getLostShare() float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(m.samples) < lostTimeSampleCount {
+	if len(m.samples) < stolenTimeSampleCount {
 		return 0
 	}
-	lateCount, first, last := 0, m.samples[0], m.samples[len(m.samples)-1]
+	lateCount, first, last := 0, m.samples[len(m.samples)-stolenTimeSampleCount], m.samples[len(m.samples)-1]
 	for _, sample := range m.samples {
 		if sample.isLate {
 			lateCount++

@@ -14,6 +14,12 @@ type slowHostState struct {
 	nextReportAt time.Duration
 }
 
+// enterTerm makes the next report to the new leader due.
+func (s *slowHostState) enterTerm(now time.Duration) {
+	s.handover.EnterTerm(now)
+	s.nextReportAt = now
+}
+
 // checkLostTime makes a follower report the time that its host loses, and a leader resign for it while there is work.
 func (r *Replica) checkLostTime() {
 	if r.config.GetLostShare == nil || !r.IsParticipating() {
