@@ -70,7 +70,7 @@ The p50 fell from 134, 159 and 165 to 130, 138 and 160. With syncs of 3.2 ms and
 
 **The connection's goroutine verifies the leader's certificates.** They took 12% of a follower's loop in the profile of release 0.5. The gain in latency was not measured.
 
-**The leader waits for five spare votes.** A tenth of the VMs are slow, so the wait for eleven twelfths mostly timed out and switched itself off. Blocks then had 43 timely ballots, and only 1% of the decisions took the fewest blocks.
+**A wait for five spare votes, which failed.** A tenth of the VMs are slow, so the wait for eleven twelfths mostly timed out and switched itself off. Blocks then had 43 timely ballots, and only 1% of the decisions took the fewest blocks.
 
 | The leader waits, for at most a quarter of the round, for | p50 | Round, ms |
 |---|---|---|
@@ -82,9 +82,14 @@ The p50 fell from 134, 159 and 165 to 130, 138 and 160. With syncs of 3.2 ms and
 | Five spare votes and the deciders, unless that often times out | 130, 135, 161 | 14.9, 15.3, 18.1 |
 | Five spare votes | 124, 128, 149 | 15.3, 16.1, 19.3 |
 | Two, five or eight spare votes, and the deciders in the rounds with batches | 127, 135, 158; 125, 130, 152; 124, 131, 153 | 14.8 to 20.0 |
-| **Five spare votes and the deciders** | 123, 128, 147 | 15.8, 16.7, 19.1 |
+| Five spare votes and the deciders | 123, 128, 147 | 15.8, 16.7, 19.1 |
 
-The optimum is flat, and the rule that ends the wait was the harmful part. We expected a gain from waiting only in the rounds with batches, but the acknowledgements of the next round need spare ballots as much.
+The optimum is flat, and in the simulator the rule that ends the wait was the harmful part. We expected a gain from waiting only in the rounds with batches, but the acknowledgements of the next round need spare ballots as much.
 A longer round also lets the previous sync of a slow disk end. With syncs of 3.2 ms, at 200/s and across regions, such waits changed the p50 by 5% or less.
+
+The last row is the commit "Write the safety file ahead, and always wait for spare votes". **On 64 VMs it lost.** With 16 panels, some decider was always missing, so every wait took its full quarter: a certificate after 15.5 ms, and a round of 20.5.
+A decision took 5.53 blocks instead of 5.76 without any wait, so it saved 3% of the rounds. The simulator's slow voters differ from round to round, whereas slow hosts stay slow. The rule of release 0.5 is back.
+
+In that series, one run without the lookahead had a round of 21.0 ms, as with it. The wait then covered the leader's execution, so the run does not show what the lookahead gains without the wait.
 
 **A rollback keeps the clients' requests.** It used to fail them all, as the installation of a snapshot must.

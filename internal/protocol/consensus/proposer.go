@@ -20,9 +20,9 @@ const (
 	// stragglerWaitDivisor gives the fraction by which the wait for votes beyond the quorum can lengthen a round. A successful wait saves a decision
 	// one round of about five, and lengthens each of the others.
 	stragglerWaitDivisor = 4
-	// The leader waits for minSpareVotes beyond the quorum, or for the fraction 1/ignoredStragglerDivisor of the
-	// committee if that is more. A quorum of acknowledgements then tolerates that many ballots without one.
-	minSpareVotes = 5
+	// A wait that times out adds waitFailureCost to proposer.waitDebt, and a successful one subtracts 1. Above half of maxWaitDebt,
+	// the leader waits only in one of waitProbeRounds rounds.
+	waitFailureCost, maxWaitDebt, waitProbeRounds = 2, 6, 16
 )
 
 // proposer holds the leader's latest proposal of the current term.
@@ -41,6 +41,7 @@ type proposer struct {
 	stragglerDeadline time.Duration
 	// waitDeadline is zero until only votes delay the next proposal.
 	waitDeadline time.Duration
+	waitDebt     int
 	// parentStragglerDeadline is stragglerDeadline of the previous proposal.
 	parentStragglerDeadline time.Duration
 	// lookaheadCheckpoint and isDeferring are described in lookahead.go.
@@ -76,7 +77,7 @@ func (c *Core) advanceProposer() {
 
 // isAwaitingStragglers reports whether the next proposal should wait for more votes. A host sends its records ahead
 // of its vote, and a decision needs those of more validators than a quorum: a short wait saves it a whole round.
-// A validator that has missed every recent deadline is not awaited, because the wait would gain nothing.
+// A validator that has missed every recent deadline is not awaited, because the wait would gain nothing. The proposal must follow a false result.
 func (c *Core) isAwaitingStragglers() bool {
 	awaitedCount := 0
 	for index := range c.peers.states {
@@ -86,17 +87,26 @@ func (c *Core) isAwaitingStragglers() bool {
 	}
 	p := &c.proposer
 	voterCount := p.voters.Count()
-	timelyCount := awaitedCount - awaitedCount/ignoredStragglerDivisor
-	if c.demand.IsCongested || voterCount < timelyCount && c.config.HasSingleCore {
+	lacksVoters := voterCount < awaitedCount-awaitedCount/ignoredStragglerDivisor
+	if c.demand.IsCongested || lacksVoters && c.config.HasSingleCore {
 		return !c.checkDeadline(p.stragglerDeadline)
 	}
 	if p.waitDeadline == 0 {
 		p.waitDeadline = min(c.now+(c.now-p.proposedAt)/stragglerWaitDivisor, p.stragglerDeadline)
 	}
-	spareCount := max(minSpareVotes, c.committee.GetSize()/ignoredStragglerDivisor)
-	lacksVoters := voterCount < min(timelyCount, c.committee.GetQuorumSize()+spareCount)
-	lacksDeciders := voterCount < awaitedCount && c.demand.LacksDeciders != nil && c.demand.LacksDeciders(p.voters)
-	return (lacksVoters || lacksDeciders) && !c.checkDeadline(p.waitDeadline)
+	if lacksVoters && p.waitDebt > maxWaitDebt/2 && p.node.getView().round%waitProbeRounds != 0 {
+		return false
+	}
+	lacksDeciders := lacksVoters || voterCount < awaitedCount && c.demand.LacksDeciders != nil && c.demand.LacksDeciders(p.voters)
+	if lacksDeciders && !c.checkDeadline(p.waitDeadline) {
+		return true
+	}
+	if lacksVoters {
+		p.waitDebt = min(p.waitDebt+waitFailureCost, maxWaitDebt)
+	} else {
+		p.waitDebt = max(p.waitDebt-1, 0)
+	}
+	return false
 }
 
 // getProposalInterval returns the time between the proposal of parent and that of its child.
@@ -144,6 +154,7 @@ func (c *Core) Propose(payload []byte) signing.Digest {
 		ballotDigests:           make([]signing.Digest, c.committee.GetSize()),
 		votes:                   collector{claims: c.proposer.votes.claims},
 		proposedAt:              c.now,
+		waitDebt:                c.proposer.waitDebt,
 		parentStragglerDeadline: c.proposer.stragglerDeadline,
 		retransmitAt:            c.now + c.timers.retransmit,
 	}
