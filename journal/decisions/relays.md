@@ -23,7 +23,19 @@ The simulator runs the same `Relay`, but only in scenarios that ask for it, beca
 
 ## Results
 
-In the simulator, with links of about 300 MB/s and no CPU time, the leader's bytes per decision fell from 46 to 13 KB. The round stayed at 11.6 ms and the p50 at 71 ms, in one run each without rationales.
+In the simulator, with relays in nearly every round, links of about 300 MB/s and no CPU time, the leader's bytes per decision fell from 46 to 13 KB. The round stayed at 11.6 ms and the p50 at 71 ms, in one run each without rationales.
 With five of the fastest validators dropping all that they should forward, the slowest decision took 115 ms, against 121 ms before, and no term ended.
 
-RESULTS
+**On 64 VMs, relays did not shorten the round of a fast leader.** Each figure is the mean time to a quorum with and without relays in ms, over 256 rounds of one run, of which every 32nd was direct.
+
+| The leader's stolen time | Rate | With; without |
+|---|---|---|
+| 1% to 5% | 2,000/s | 16.1; 15.7, 15.8; 16.2, 14.3; 12.9, 13.3; 12.1, 13.0; 11.4, 11.8; 11.0 |
+| 11% to 16% | 2,000/s | 12.0; 12.0, 13.2; 12.7, 15.6; 18.6, 21.6; 19.5, 19.4; 19.2 |
+| 22% to 30% | 2,000/s | 17.7; 19.8, 23.3; 23.2, 28.4; 31.6, 21.3; 29.3, 27.2; 28.7 |
+| 27% | 3,000/s | 36.6; 39.1 |
+
+The leader sent 60 MB/s instead of 146. At 4,000/s, 86% of the proposals were decided in time with relays and 62% without, in single runs with different leaders.
+The guess was a gain of a fifth at 2,000/s. The further hop costs what the shorter queue saves, as in the prototype.
+
+So the first version, which used relays unless they were a quarter slower, became the present one: direct, unless relays measure faster or a round has 5 MiB. That rule was not measured on the VMs.

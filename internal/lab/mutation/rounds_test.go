@@ -43,5 +43,15 @@ func init() {
 			[]patch{{"internal/server/replica/safetywriter.go", "case latest.isComplete:", "case true:"}},
 			"./internal/server/replica", "TestSafetyWriterSavesARepeatedStateOnce", "counts as saved before its write",
 		},
+		{
+			"a relayed message has the leader's signature",
+			[]patch{{"internal/net/blockstream/relay.go", " || !r.isSignedBy(leader, relayed)", ""}},
+			"./internal/net/blockstream", "TestRelayCannotChangeOrRedirectAMessage", "accepted a message with a wrong",
+		},
+		{
+			"a relayed message comes from the receiver's own relay",
+			[]patch{{"internal/net/blockstream/relay.go", "case relay != peer || ", "case "}},
+			"./internal/net/blockstream", "TestMessageFromAnotherRelayIsDropped", "not its own",
+		},
 	}...)
 }

@@ -19,6 +19,7 @@ type relayNetwork struct {
 	forwardedCount, droppedCount int
 }
 
+// useRelays makes leaders prefer relays from the start.
 func (s *simulation) useRelays() *relayNetwork {
 	s.network.relays = &relayNetwork{byProcess: map[*process]*blockstream.Relay{}}
 	return s.network.relays
@@ -28,7 +29,7 @@ func (p *process) getRelay() *blockstream.Relay {
 	relays := p.network.relays.byProcess
 	if relays[p] == nil {
 		relays[p] = blockstream.NewRelay(blockstream.RelayConfig{
-			Committee: p.epoch.Committee, Self: p.self, Signer: p, Scheduler: p, Network: relayLinks{p},
+			Committee: p.epoch.Committee, Self: p.self, Signer: p, Scheduler: p, Network: relayLinks{p}, LinkBoundBytes: 1,
 			GetRoundTrip: func(peer int) time.Duration {
 				receiver := p.nodesByValidator[getMemberNumber(p.peers[peer])][0]
 				return 2 * (p.network.baseLatency + p.network.links[p.index][receiver.index].latency)

@@ -15,7 +15,7 @@ import (
 
 var benchmarkSyncTime = flag.Duration("sim.sync-time", 2400*time.Microsecond, "median of the log-normal sync times in BenchmarkRounds")
 
-var benchmarkUsesRelays = flag.Bool("sim.relays", true, "lets the leader of BenchmarkRounds send through relays")
+var benchmarkUsesRelays = flag.Bool("sim.relays", false, "makes the leader of BenchmarkRounds use relays")
 
 // BenchmarkRounds reports simulated times and the leader's traffic for 64 validators with the links of separate machines.
 func BenchmarkRounds(b *testing.B) {

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -18,7 +19,7 @@ import (
 
 const (
 	testValidatorCount, testTerm = 64, 3
-	testHopTime, testPartBytes   = time.Millisecond, 8 << 10
+	testHopTime                  = time.Millisecond
 )
 
 // relayCluster connects the Relays of one leader, validator 0, and its followers. These vote for each proposal at once.
@@ -31,6 +32,9 @@ type relayCluster struct {
 	// rewriteMessage, if not nil, returns what arrives, or nil, and its further delay.
 	rewriteMessage func(sender, receiver int, message *pb.PeerMessage) (*pb.PeerMessage, time.Duration)
 	roundTrip      time.Duration
+	// leaderSendTime is the time for which each message occupies the leader's link, until linkBusyUntil.
+	leaderSendTime, linkBusyUntil time.Duration
+	partBytes                     int
 
 	round    uint64
 	proposal *pb.PeerMessage
@@ -52,7 +56,9 @@ type relayEndpoint struct {
 }
 
 func newRelayCluster(t testing.TB) *relayCluster {
-	c := &relayCluster{t: t, proposals: map[uint64]*pb.PeerMessage{}}
+	c := &relayCluster{
+		t: t, partBytes: 8 << 10, leaderSendTime: 80 * time.Microsecond, proposals: map[uint64]*pb.PeerMessage{},
+	}
 	committee := &signing.Committee{Verifier: signingtest.Verifier{}}
 	for index := range testValidatorCount {
 		key := fmt.Appendf(nil, "%032d", index)
@@ -67,11 +73,13 @@ func newRelayCluster(t testing.TB) *relayCluster {
 	return c
 }
 
-// startRelayCluster returns a cluster whose next round has relays.
+// startRelayCluster returns a cluster whose leader has found relays faster, and uses them in the next round.
 func startRelayCluster(t testing.TB) *relayCluster {
 	c := newRelayCluster(t)
-	for range firstRoutedRound {
-		c.runRound()
+	for c.relays[0].router.slowdown == 1 || !c.getNextRound().hasRelays() {
+		if c.runRound(); c.round > 1000 {
+			t.Fatal("the leader uses no relays, although its link is slow")
+		}
 	}
 	return c
 }
@@ -112,6 +120,10 @@ func (e relayEndpoint) Send(peer int, _ runloop.Lane, message *pb.PeerMessage) {
 			return
 		}
 	}
+	if e.self == 0 {
+		e.linkBusyUntil = max(e.linkBusyUntil, e.now) + e.leaderSendTime
+		delay += e.linkBusyUntil - e.now
+	}
 	e.RunAfter(testHopTime+delay, func() { e.deliverMessage(e.self, peer, message) })
 }
 
@@ -138,10 +150,10 @@ func (c *relayCluster) deliverMessage(sender, receiver int, message *pb.PeerMess
 	c.relays[receiver].Send(0, runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_Consensus{Consensus: vote}})
 }
 
-// runRound broadcasts a part and a proposal, and returns the time to a quorum. It lasts three further hops.
+// runRound broadcasts a part and a proposal, and returns the time to a quorum. It lasts until all have answered.
 func (c *relayCluster) runRound() time.Duration {
 	c.round++
-	payload := bytes.Repeat([]byte{byte(c.round)}, 2*testPartBytes)
+	payload := bytes.Repeat([]byte{byte(c.round)}, 2*c.partBytes)
 	digest := signing.HashPayload(payload)
 	header := &pb.BlockHeader{Term: testTerm, Round: c.round, PayloadDigest: digest[:]}
 	block := &pb.Block{Header: header, Payload: payload}
@@ -149,7 +161,7 @@ func (c *relayCluster) runRound() time.Duration {
 	c.proposal = &pb.PeerMessage{Body: &pb.PeerMessage_Consensus{Consensus: proposal}}
 	c.proposals[c.round], c.receivers, c.voters = c.proposal, validatorset.Set{}, validatorset.Set{}
 	c.sentCounts = [testValidatorCount]int{}
-	c.relays[0].Broadcast(runloop.LaneOrdering, wrapPart(0, payload[:testPartBytes]))
+	c.relays[0].Broadcast(runloop.LaneOrdering, wrapPart(0, payload[:c.partBytes]))
 	c.relays[0].Broadcast(runloop.LaneOrdering, c.proposal)
 	startedAt := c.now
 	for c.voters.Count()+1 < signing.GetQuorumSize(testValidatorCount) {
@@ -158,7 +170,7 @@ func (c *relayCluster) runRound() time.Duration {
 		}
 	}
 	quorumTime := c.now - startedAt
-	c.runFor(3 * testHopTime)
+	c.runFor(max(c.linkBusyUntil-c.now, 0) + 3*testHopTime)
 	return quorumTime
 }
 
@@ -175,9 +187,10 @@ func TestRelaysDeliverEachProposalWithAnEighthOfTheLeadersMessages(t *testing.T)
 	c := startRelayCluster(t)
 	for range 100 {
 		expected := 2 * 8
-		if c.runRound(); c.round%probePeriod == 0 {
+		if c.getNextRound().isProbe {
 			expected = 2 * (testValidatorCount - 1)
 		}
+		c.runRound()
 		if c.requireAllReceived(); c.sentCounts[0] != expected || slices.Max(c.sentCounts[1:]) > 2*7+1 {
 			t.Fatalf("round %d has the message counts %v, expected %d from the leader", c.round, c.sentCounts, expected)
 		}
@@ -187,7 +200,7 @@ func TestRelaysDeliverEachProposalWithAnEighthOfTheLeadersMessages(t *testing.T)
 func TestDistantFollowersGetNoRelays(t *testing.T) {
 	c := newRelayCluster(t)
 	c.roundTrip = 80 * time.Millisecond
-	for range 2 * firstRoutedRound {
+	for range 20 * probePeriod {
 		if c.runRound(); c.getNextRound().hasRelays() {
 			t.Fatalf("round %d has relays, expected none", c.round+1)
 		}
@@ -273,6 +286,8 @@ func (c *relayCluster) dropInGroups(liars validatorset.Set, dropsFor func(member
 }
 
 func TestRelaysThatDropBlocksAreExcluded(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
 	for name, dropsFor := range map[string]func(int) bool{
 		"for all":           func(int) bool { return true },
 		"for one validator": func(member int) bool { return member == testValidatorCount-1 },
@@ -286,8 +301,9 @@ func TestRelaysThatDropBlocksAreExcluded(t *testing.T) {
 				if c.getNextRound().hasRelays() {
 					relayedCount++
 				}
-				if quorumTime := c.runRound(); quorumTime > minResendTimeout+2*testHopTime {
-					t.Fatalf("round %d took %v, expected at most the resend timeout and two hops", c.round, quorumTime)
+				directTime := testValidatorCount*c.leaderSendTime + 2*testHopTime
+				if quorumTime := c.runRound(); quorumTime > minResendTimeout+directTime {
+					t.Fatalf("a round took %v, expected at most the resend timeout and %v", quorumTime, directTime)
 				}
 				if c.receivers.Count() < testValidatorCount-1 {
 					lossCount++
@@ -302,36 +318,54 @@ func TestRelaysThatDropBlocksAreExcluded(t *testing.T) {
 }
 
 func TestFollowerThatOnlyReachesTheLeaderGetsItsBlocksDirectly(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
 	const isolated = testValidatorCount - 1
 	c := startRelayCluster(t)
 	followers := validatorset.NewRange(testValidatorCount).Subtract(validatorset.New(0))
 	c.dropInGroups(followers, func(member int) bool { return member == isolated })
-	for range 4 * recentRoundCount {
-		c.runRound()
-	}
-	for range 10 * recentRoundCount {
+	const roundCount = 1000
+	lossCount := 0
+	for range roundCount {
 		if c.runRound(); !c.receivers.Contains(isolated) {
-			t.Fatalf("the follower lacks the proposal of round %d", c.round)
+			lossCount++
 		}
+	}
+	if lossCount == 0 || lossCount > roundCount/10 {
+		t.Errorf("the follower lacks %d of %d proposals, expected 1 to a tenth", lossCount, roundCount)
 	}
 }
 
-func TestRelaysThatDelayAllRoundsAreSuspended(t *testing.T) {
-	for delay, expectsRelays := range map[time.Duration]bool{0: true, 5 * testHopTime: false} {
+func TestLeaderPrefersRelaysOnlyWhileTheyPay(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	const syncTime, linkBoundPartBytes = 10 * testHopTime, linkBoundBytes / testValidatorCount / 2
+	for name, test := range map[string]struct {
+		leaderSendTime, relayDelay time.Duration
+		partBytes                  int
+		expectsRelays              bool
+	}{
+		"a slow link":                  {80 * time.Microsecond, 0, 8 << 10, true},
+		"a fast link":                  {0, 0, 8 << 10, false},
+		"a slow link and slow relays":  {80 * time.Microsecond, 10 * testHopTime, 8 << 10, false},
+		"large blocks":                 {0, 0, linkBoundPartBytes, true},
+		"large blocks and slow relays": {0, 5 * testHopTime, linkBoundPartBytes, false},
+	} {
 		c := startRelayCluster(t)
+		c.leaderSendTime, c.partBytes = test.leaderSendTime, test.partBytes
 		c.rewriteMessage = func(sender, _ int, message *pb.PeerMessage) (*pb.PeerMessage, time.Duration) {
 			if sender != 0 && message.GetRelayed() != nil {
-				return message, delay
+				return message, test.relayDelay
 			} else if message.GetConsensus().GetVote() != nil {
-				return message, 5 * testHopTime // The voter's sync.
+				return message, syncTime
 			}
 			return message, 0
 		}
-		for range probePeriod * (comparedProbeCount + 1) {
+		for range 2 * probePeriod * comparedProbeCount {
 			c.runRound()
 		}
-		if hasRelays := c.getNextRound().hasRelays(); hasRelays != expectsRelays {
-			t.Errorf("with a delay of %v, the use of relays is %t, expected %t", delay, hasRelays, expectsRelays)
+		if next := c.getNextRound(); (next.hasRelays() != next.isProbe) != test.expectsRelays {
+			t.Errorf("%s: the preference for relays is %t, expected %t", name, !test.expectsRelays, test.expectsRelays)
 		}
 	}
 }

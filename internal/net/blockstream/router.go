@@ -2,6 +2,7 @@ package blockstream
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -28,9 +29,12 @@ const (
 	// A loss excludes a relay or a member for minExclusionTime. That doubles with each further loss, and starts
 	// again once there was none for maxExclusionTime.
 	minExclusionTime, maxExclusionTime = time.Second, time.Minute
-	// One round in probePeriod has no relays. If the others need maxSlowdown times as long for a quorum in
-	// comparedProbeCount periods, the next suspendedRoundCount rounds have none.
-	probePeriod, comparedProbeCount, maxSlowdown, suspendedRoundCount = 32, 8, 1.25, 2048
+	// On average one round in probePeriod takes the route that the router does not prefer. It is compared with the
+	// round before it, and comparedProbeCount such pairs give the slowdown by relays.
+	probePeriod, comparedProbeCount = 16, 8
+	// The router prefers relays below a slowdown of maxSlowdown. From linkBoundBytes in a round, the leader's link
+	// limits the rate, and it prefers them below maxLinkBoundSlowdown.
+	maxSlowdown, linkBoundBytes, maxLinkBoundSlowdown = 0.9, 5 << 20, 1.25
 	// A proposal is sent again directly after resendFactor times the mean time to a quorum, but at least
 	// minResendTimeout.
 	resendFactor, minResendTimeout = 3, 30 * time.Millisecond
@@ -41,8 +45,8 @@ const (
 // router holds a leader's choice of relays. Nothing in it affects safety, and in the worst case it sends directly.
 //
 // It excludes a relay whose group reports a gap, or has not voted by the resend timeout. A liar can thus also exclude
-// each honest relay that serves it. Shorter delays show only in the time to a quorum, so the router compares that with
-// rounds that have no relays.
+// each honest relay that serves it. Shorter delays show only in the time to a quorum, so the router compares that
+// between rounds with and without relays.
 type router struct {
 	config RelayConfig
 	random *rand.Rand
@@ -52,9 +56,10 @@ type router struct {
 	// relayExclusions and memberExclusions are indexed by validator.
 	relayExclusions, memberExclusions []exclusion
 	quorumTime                        time.Duration
-	// relayedTimes and probeTimes hold the times to a quorum since the last comparison.
-	relayedTimes, probeTimes durationSum
-	suspendedUntilRound      uint64
+	// relayedTime and directTime add up the times to a quorum of pairCount pairs. slowdown is their last ratio.
+	relayedTime, directTime time.Duration
+	pairCount               int
+	slowdown                float64
 }
 
 type exclusion struct{ duration, endsAt time.Duration }
@@ -71,27 +76,20 @@ func (e *exclusion) addLoss(now time.Duration) {
 	e.endsAt = now + e.duration
 }
 
-type durationSum struct {
-	total time.Duration
-	count int
-}
-
-func (s *durationSum) addSample(sample time.Duration) { s.total, s.count = s.total+sample, s.count+1 }
-
-func (s *durationSum) getMean() float64 { return float64(s.total) / float64(max(s.count, 1)) }
-
 // round is the route of the messages that lead to one proposal, and the votes on that.
 type round struct {
 	term, number uint64
 	// route is pb.RelayedMessage.route. It and relays are nil if the leader broadcasts the messages.
 	route  []byte
 	relays []int
-	// isProbe is set if the round could have had relays.
+	// isProbe is set if the round takes the route that the router does not prefer.
 	isProbe   bool
 	byteCount int
 
 	blockID    signing.Digest
 	proposedAt time.Duration
+	// quorumTime is 0 until the quorum.
+	quorumTime time.Duration
 	// promptVoters are those of voters that were part of the quorum.
 	voters, promptVoters validatorset.Set
 }
@@ -100,7 +98,7 @@ func (r *round) hasRelays() bool { return len(r.relays) > 0 }
 
 func newRouter(config RelayConfig) router {
 	return router{
-		config: config, random: rand.New(rand.NewPCG(uint64(config.Self), 0)), next: &round{},
+		config: config, random: rand.New(rand.NewPCG(uint64(config.Self), 0)), next: &round{}, slowdown: 1,
 		relayExclusions:  make([]exclusion, config.Committee.GetSize()),
 		memberExclusions: make([]exclusion, config.Committee.GetSize()),
 	}
@@ -120,21 +118,22 @@ func (r *router) finishRound(header *pb.BlockHeader) {
 	proposed := r.next
 	proposed.blockID, proposed.proposedAt = signing.HashBlockHeader(header), r.config.Scheduler.GetElapsed()
 	r.next = &round{term: header.GetTerm(), number: header.GetRound() + 1}
-	isLarge := proposed.byteCount*r.config.Committee.GetSize() >= minRoutedBytes
-	isDue := len(r.recent) > 0 && r.next.number >= max(firstRoutedRound, r.suspendedUntilRound)
-	if isLarge && isDue && !r.config.SendsDirectly {
-		r.routeNextRound()
+	byteCount := proposed.byteCount * r.config.Committee.GetSize()
+	isEstablished := len(r.recent) > 0 && r.next.number >= firstRoutedRound
+	if byteCount >= minRoutedBytes && isEstablished && !r.config.SendsDirectly {
+		isLinkBound := byteCount >= cmp.Or(r.config.LinkBoundBytes, linkBoundBytes)
+		r.routeNextRound(r.slowdown < maxSlowdown || isLinkBound && r.slowdown < maxLinkBoundSlowdown)
 	}
 	r.recent = slices.Insert(r.recent[:min(len(r.recent), recentRoundCount-1)], 0, proposed)
 }
 
-func (r *router) routeNextRound() {
+func (r *router) routeNextRound(prefersRelays bool) {
 	members, candidates := r.listMembers()
 	relayCount, next := int(math.Ceil(math.Sqrt(float64(len(members))))), r.next
 	if len(members) < minRoutedPeers || len(candidates) < relayCount {
 		return
 	}
-	if next.isProbe = next.number%probePeriod == 0; next.isProbe {
+	if next.isProbe = r.random.IntN(probePeriod) == 0; next.isProbe == prefersRelays {
 		return
 	}
 	r.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
@@ -192,20 +191,27 @@ func (r *router) handleVote(peer int, blockID []byte) {
 	if proposed.promptVoters.Add(peer); !r.hasQuorum(proposed) {
 		return
 	}
-	elapsed := r.config.Scheduler.GetElapsed() - proposed.proposedAt
-	r.quorumTime += (elapsed - r.quorumTime) / averagedRoundCount
-	if proposed.hasRelays() {
-		r.relayedTimes.addSample(elapsed)
-	} else if proposed.isProbe {
-		r.probeTimes.addSample(elapsed)
+	proposed.quorumTime = r.config.Scheduler.GetElapsed() - proposed.proposedAt
+	r.quorumTime += (proposed.quorumTime - r.quorumTime) / averagedRoundCount
+	if proposed.isProbe && index+1 < len(r.recent) {
+		r.compareRounds(proposed, r.recent[index+1])
 	}
-	if r.probeTimes.count < comparedProbeCount {
+}
+
+// compareRounds takes successive rounds, which have about the same load.
+func (r *router) compareRounds(probe, previous *round) {
+	if probe.hasRelays() == previous.hasRelays() || previous.quorumTime == 0 {
 		return
 	}
-	if r.relayedTimes.getMean() > maxSlowdown*r.probeTimes.getMean() {
-		r.suspendedUntilRound = proposed.number + suspendedRoundCount
+	relayed, direct := probe, previous
+	if previous.hasRelays() {
+		relayed, direct = previous, probe
 	}
-	r.relayedTimes, r.probeTimes = durationSum{}, durationSum{}
+	r.relayedTime, r.directTime = r.relayedTime+relayed.quorumTime, r.directTime+direct.quorumTime
+	if r.pairCount++; r.pairCount == comparedProbeCount {
+		r.slowdown = float64(r.relayedTime) / float64(r.directTime)
+		r.relayedTime, r.directTime, r.pairCount = 0, 0, 0
+	}
 }
 
 func (r *router) handleGap(peer int, gap *pb.RelayGap) {
