@@ -17,7 +17,7 @@ The p50 rose from 167 to 241 ms at 10%. The median host lost 2.6%, and the one a
 The first three were only argued. The leader decides alone, and a leader may always resign, so consensus needed no new rule.
 Only followers that lose time report it, so a healthy cluster sends nothing. The sleeps have random lengths, because a fixed one falls into step with the period of a CPU quota.
 
-The next leader is not chosen, and may be slow too. It then resigns after 600 ms. The first version waited for 3 s, and counted stolen time over 5 s; the results below are of that version.
+The next leader is not chosen, and may be slow too. It then resigns after 600 ms. The first version waited for 3 s, counted stolen time over 5 s, and gave late sleeps twice the weight; the results below are of that version.
 
 ## Results
 

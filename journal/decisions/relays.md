@@ -24,7 +24,7 @@ The simulator runs the same `Relay`, but only in scenarios that ask for it, beca
 ## Results
 
 In the simulator, with relays in nearly every round, links of about 300 MB/s and no CPU time, the leader's bytes per decision fell from 46 to 13 KB. The round stayed at 11.6 ms and the p50 at 71 ms, in one run each without rationales.
-With five of the fastest validators dropping all that they should forward, the slowest decision took 115 ms, against 121 ms before, and no term ended.
+With five of the fastest validators dropping all that they should forward, the slowest decision took 115 and 116 ms in two versions of the scenario, against 121 and 105 ms before, and no term ended.
 
 **On 64 VMs, relays did not shorten the round of a fast leader.** Each figure is the mean time to a quorum with and without relays in ms, over 256 rounds of one run, of which every 32nd was direct.
 

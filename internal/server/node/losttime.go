@@ -17,6 +17,8 @@ const (
 	lostTimeSampleCount, stolenTimeSampleCount = 48, 20
 	// minStallTime exceeds the time for which Go's scheduler lets busy goroutines delay a timer.
 	minStallTime = 25 * time.Millisecond
+	// lateSleepWeight keeps the chance in so few samples from making one of equally slow hosts stand out.
+	lateSleepWeight = 0.5
 )
 
 // lostTimeMeter estimates the share of the time in which the host does not run the process, whatever the process does.
@@ -69,7 +71,7 @@ func (m *lostTimeMeter) getLostShare() float64 {
 			lateCount++
 		}
 	}
-	share := float64(lateCount) / lostTimeSampleCount
+	share := lateSleepWeight * float64(lateCount) / lostTimeSampleCount
 	if first.totalSeconds > 0 && last.totalSeconds > first.totalSeconds {
 		share = max(share, (last.stolenSeconds-first.stolenSeconds)/(last.totalSeconds-first.totalSeconds))
 	}

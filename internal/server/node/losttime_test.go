@@ -8,7 +8,7 @@ func TestLostShareIsTheGreaterOfStolenTimeAndLateSleeps(t *testing.T) {
 		stolenShare, expected  float64
 	}{
 		"too few samples": {stolenTimeSampleCount - 1, lostTimeSampleCount, 0.5, 0},
-		"late sleeps":     {lostTimeSampleCount, lostTimeSampleCount / 2, 0.25, 0.5},
+		"late sleeps":     {lostTimeSampleCount, lostTimeSampleCount / 2, 0.125, 0.25},
 		"stolen time":     {lostTimeSampleCount, 1, 0.25, 0.25},
 		"an old stall":    {2 * lostTimeSampleCount, lostTimeSampleCount, 0, 0},
 	} {
