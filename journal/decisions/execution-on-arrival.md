@@ -58,6 +58,8 @@ Release 0.5 had taken 20.6 ms at 8%, on other hosts. So these runs give no gain 
 **The guess that execution was the larger part of the round was wrong.** Most of it is the leader's sending and the spread of the followers' syncs; see [Relays](relays.md).
 At 4,000/s, where the cluster was overloaded, a follower's execution took 12 ms and was no longer hidden.
 
+A change of the leader costs the same. In the simulator, the slowest decision took 154 ms before and after with a killed leader, 510 ms with a paused one, and 2.51 and 2.48 s with five faulty leaders in a row.
+
 One busy machine showed nothing. With four validators at 100/s and a block interval of 2 ms, four alternating runs had rounds of 4.6, 6.2, 6.5 and 9.4 ms with release 0.5, and 4.7, 6.9, 8.7 and 7.1 ms after.
 Executing a block took 0.1 ms there, and the shared disk set the round.
 
