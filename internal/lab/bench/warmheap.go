@@ -3,6 +3,7 @@ package bench
 import (
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 )
@@ -11,7 +12,10 @@ const (
 	// warmHeapBytes is about the heap that a generator reaches at 500 proposals/s.
 	warmHeapBytes = 320 << 20
 	// heapBallastBytes keep the collector's goal near warmHeapBytes, so that the runtime does not return the pages.
-	heapBallastBytes = 48 << 20
+	// They are never touched. Up to 96 MiB of live data then fit into the touched pages, together with their garbage.
+	heapBallastBytes = 128 << 20
+	// warmGCPercent replaces the higher one of the commands, under which the heap outgrows the touched pages.
+	warmGCPercent = 100
 )
 
 // warmHeap touches the generator's heap until deadline. On a virtual machine, the first touch of a page can take over 100 µs. In a short run,
@@ -35,5 +39,9 @@ func warmHeap(deadline time.Time) (release func()) {
 	}
 	workers.Wait()
 	runtime.GC()
-	return func() { runtime.KeepAlive(ballast) }
+	gcPercent := debug.SetGCPercent(warmGCPercent)
+	return func() {
+		debug.SetGCPercent(gcPercent)
+		runtime.KeepAlive(ballast)
+	}
 }
