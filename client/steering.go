@@ -22,7 +22,8 @@ const (
 	// maxHintWait bounds the wait of a new client's burst for its first hint.
 	maxHintWait = 100 * time.Millisecond
 	// A burst continues at the next ingress after batchSize unstored submissions.
-	batchSize = 16
+	// See journal/decisions/cheap-client.md.
+	batchSize = 6
 	// connectionLifetime is less than the time after which an idle connection closes.
 	connectionLifetime = 40 * time.Second
 )

@@ -132,7 +132,7 @@ func TestBurstSpreadsOverSpareIngressesUnlessTheClusterIsCongested(t *testing.T)
 	t.Parallel()
 	c, _ := startSteeredCluster(t, slices.Repeat([]behavior{answerHonestly}, 6)...)
 	c.pool.recordHint(nil, &pb.IngressHint{Epoch: 1, Preferred: []uint32{3, 2, 1}, Spare: []uint32{5}})
-	for size, expected := range map[int][]int{16: {0, 16, 0, 0, 0, 0}, 50: {0, 16, 16, 16, 0, 2}, 112: {0, 32, 32, 32, 0, 16}} {
+	for size, expected := range map[int][]int{6: {0, 6, 0, 0, 0, 0}, 20: {0, 6, 6, 6, 0, 2}, 42: {0, 12, 12, 12, 0, 6}} {
 		if counts := countIngresses(c, size); !slices.Equal(counts, expected) {
 			t.Errorf("a burst of %d is spread as %d, expected %d", size, counts, expected)
 		}
@@ -155,9 +155,9 @@ func TestIngressCannotAttractAllLoad(t *testing.T) {
 		expected []int
 	}{
 		{0, newHint(0, 1, 2), []int{0, 0, 0, 16, 16, 16}},
-		{5, newHint(0, 1, 5), []int{16, 16, 0, 0, 0, 16}},
-		{0, newHint(0, 0, 0, 900), []int{16, 16, 16, 0, 0, 0}},
-		{0, newHint(4), []int{16, 16, 0, 0, 16, 0}},
+		{5, newHint(0, 1, 5), []int{6, 6, 0, 0, 0, 6}},
+		{0, newHint(0, 0, 0, 900), []int{6, 6, 6, 0, 0, 0}},
+		{0, newHint(4), []int{6, 6, 0, 0, 6, 0}},
 	} {
 		c.pool.recordHint(c.pool.listEndpoints()[step.source], step.hint)
 		if counts := countIngresses(c, 3*batchSize); !slices.Equal(counts, step.expected) {

@@ -37,7 +37,7 @@ The remaining scan is flat. A typical bundle has 34 KB of new text, in which abo
 ## Bursts on 64 machines
 
 At 2,000/s, with all but the second and the last change, the generators took 4.6 and 4.9 CPU-ms per proposal in two runs, from 2.5 to 6.5 each. That includes making the evidence, the first connections of 1,000 clients, and about 1 ms of system time.
-**The target of 4.5 was missed there.** A large burst was acknowledged at about 2,500 proposals per second.
+Four later runs had 4.2, 4.3, 4.4 and 4.7. **So the target of 4.5 is met only narrowly, and not in every run.** In a profile, the scan was 39% and the certificate 6%. A large burst was acknowledged at about 2,500 proposals per second.
 
 The better run's samples show what a faster client could still gain. All values are in ms.
 
@@ -52,3 +52,16 @@ The better run's samples show what a faster client could still gain. All values 
 | All proposals, less the whole upload | 153 | 379 |
 
 In the other run, the last three p99 were 601, 553 and 531. I had expected the client to set the tail. But single proposals have nearly the same tail after their upload, and a burst of 300 at 43 CPU-ms is 50 ms of all 256 cores.
+
+### Six instead of 16 submissions per ingress
+
+An ingress sends each bundle about 35 times, so a burst's share should be small. [Earlier](client-latency.md#bursts), the slower client hid that.
+In one run with six, the p50 of large bursts was 60 ms above that of single proposals. In six runs with 16 on the same hosts, which varied other things, it was 75 to 98 ms above.
+The validators took 43.8 CPU-ms per decision, against 43.0 to 43.6 at the same round time, and sent 24 instead of 22 or 23 pushes of bundles. Six was adopted on that single run.
+
+### The generator's own page faults
+
+In three of those runs, one generator lagged by 1.2 to 2.1 s and set the p99, while the others had 295 to 547 ms. It had 14 to 16 s of system time instead of 3, and 74,000 to 114,000 page faults. We did not profile it, so faults on a contended host are only the probable cause.
+A generator touches 320 MiB before its run, but under the commands' GC percent of 400 its heap outgrew that. It now runs at 100, with a larger ballast.
+Locally at 200/s for 17 s, the faults fell from 62,164, 62,623 and 54,560 to 23,236, 18,149 and 22,740. The CPU-ms per proposal rose from 3.49, 3.19 and 3.58 to 3.55, 3.54 and 3.69.
+**This changes the benchmark and not the product**, release 0.5 lacks it, and its effect on many machines was not measured.
