@@ -355,3 +355,24 @@ func TestSealedTextsAreReadFromTheHotWindowsWhileAllObjectStoresAreDown(t *testi
 		restart()
 	})
 }
+
+// The author's endorsement is ordered, and its batch is lost with its disk. Its judge then rejects, which cannot count.
+func TestLostDeferredVoteDelaysNoDeadline(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4})
+		s.runFor(time.Second)
+		leaders := s.listLeaders(len(s.nodes))
+		author, rejecter := leaders[2], s.log.Validators[leaders[3].validator]
+		options := requestOptions{ingress: leaders[1], mayEscalate: true}
+		options.Injection = &simulated.ErrorInjection{Validators: []string{rejecter.GetName()}}
+		submitted := s.submit(options)
+		s.runUntilStep(author, batchSteps[0], func() { s.runAfter(0, author.eraseDisk) })
+		author.setBehaviors(adversary.RejectAll)
+		author.start()
+		deadline := time.Duration(s.log.Parameters.GetDecisionDeadlineMs()) * time.Millisecond
+		if outcome := submitted.waitForOutcome(deadline + commitDeadline); outcome != pb.Outcome_OUTCOME_ESCALATED {
+			s.failf("the outcome is %v, expected an escalation at the deadline", outcome)
+		}
+		author.setBehaviors()
+	})
+}
