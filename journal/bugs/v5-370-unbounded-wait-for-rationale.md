@@ -6,7 +6,7 @@ A model that tested the fix of [P1](p1-vote-precedes-its-rationale.md) found it 
 
 **Cause.** The wait relied on the argument that the dispersal needs the same quorum as the storage of evidence. But evidence needs the links of one ingress, and the dispersal those of each voter, and the budget of each holder.
 
-**Fix.** A vote leaves without a rationale under [five conditions](../../docs/internals/rationales.md#votes-without-a-rationale). It still never names a text that is not durable.
+**Fix.** A vote leaves without a rationale under five conditions. It still never names a text that is not durable.
 The timeouts use a clock that advances only while blocks are finalized. A waiting bundle requests blocks, so that the clock also runs on an idle log.
 
 | Test | Covers |
