@@ -226,7 +226,7 @@ func (s *Sealer) extendSegment() {
 		}
 		missing, lacksShards := errors.AsType[*missingShardsError](err)
 		switch {
-		case lacksShards && (s.repairCount < maxShardRepairs && !s.isSkipping || !s.isSealed()):
+		case lacksShards && (!s.isSealed() || s.prefersShardRepair()):
 			s.repairShards(missing.bundles)
 		case err != nil:
 			s.handleBuildFailure(err)
@@ -236,6 +236,11 @@ func (s *Sealer) extendSegment() {
 			s.isBusy = false
 		}
 	})
+}
+
+// prefersShardRepair applies to a sealed segment. Its rebuild from the others' objects adds nothing to the hot window.
+func (s *Sealer) prefersShardRepair() bool {
+	return s.repairCount < maxShardRepairs && !s.isSkipping && !s.env.Store.GetWindowUsage().IsFull
 }
 
 func (s *Sealer) repairShards(bundles []format.ArchivedBundle) {
