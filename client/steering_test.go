@@ -154,7 +154,7 @@ func TestIngressCannotAttractAllLoad(t *testing.T) {
 		hint     *pb.IngressHint
 		expected []int
 	}{
-		{0, newHint(0, 1, 2), []int{0, 0, 0, 16, 16, 16}},
+		{0, newHint(0, 1, 2), []int{0, 0, 0, 6, 6, 6}},
 		{5, newHint(0, 1, 5), []int{6, 6, 0, 0, 0, 6}},
 		{0, newHint(0, 0, 0, 900), []int{6, 6, 6, 0, 0, 0}},
 		{0, newHint(4), []int{6, 6, 0, 0, 6, 0}},
