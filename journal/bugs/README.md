@@ -17,6 +17,7 @@
 | [V6-19](v6-19-follow-omits-escalations.md) | Closed | `escalations list --follow` never printed the escalations that its first list omitted |
 | [V6-20](v6-20-deleted-spare-segment.md) | Closed | a deleted spare segment stopped the replica |
 | [V6-30](v6-30-deleted-spare-segment.md) | Closed | the deletion of the spare segment failed a sync |
+| [V6-31](v6-31-read-only-awaits-dispersal.md) | Closed | a read-only validator reported durable texts as not yet durable |
 | [V6-50](v6-50-stage-awaits-unasked-validators.md) | Closed | a stage waited for validators that nobody had asked |
 | [V6-90](v6-90-wildcard-permits-copies.md) | Closed | a pattern of the disclosure file permitted some copies of sensitive values; also V6-91 |
 | [V6-92](v6-92-terraform-output-has-copies.md) | Closed | `plan --create` and `apply` printed the copies in Terraform's output |

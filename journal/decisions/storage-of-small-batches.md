@@ -73,6 +73,9 @@ Most simulated votes had no text before. Now each has one, and the final checks 
 
 | Finding | Cause | Fix |
 |---|---|---|
+| One of 1,000 seeds left a proposal pending for over 100 s | An author lost its disk with a deferred endorsement, and then rejected. It seemed to owe a verdict, which extended the deadline | A deferred endorser owes none |
+| A returning validator exceeded its hot window by 15% | Its sealer repaired the shards of sealed segments into the window. The first guess, the repair of unsealed bundles, changed no byte | With a full window it rebuilds the object from the others' objects. The peak is then 11% |
+| An upgrade did not wait for a departed validator, in most runs | The search of other authors' bundles also matched their equal texts. Nothing was lost | It reads only their wrappers |
 | A hot text was unreadable just after a seal, and would have been in any outage of the object stores | The reader needed the archive's list to find a bundle | It then asks the hot windows for the root in the ballot |
 | A removal waited for ever for a departed validator, on real processes | The conversion looked for votes of version 6 by their heights, which those bundles lack | It skips the blocks of version 6 |
 | Every start began with inline texts | Its short terms counted as failed | The author also needs 2 s without a durable batch |
@@ -80,3 +83,6 @@ Most simulated votes had no text before. Now each has one, and the final checks 
 
 Two scenarios failed although the system was right. `TestSlowEvidenceDoesNotChangeTheLeader` assumed that 60 random requests fill some ingress, which also failed with 1 of 39 seeds in release 0.5. It now adds 32 requests for one ingress.
 `runUntilPruned` returned while the same seal was still deleting further segments.
+
+**Not fixed.** A validator whose window has overflowed executes all missed blocks before it evicts. In `TestSmallHotWindowIsKeptWhileLargerOnesAdmitProposals`, samples every 10 ms show a peak of 1.35 to 1.56 times the window for under a second, and 1.62 in release 0.5.
+The test samples once per second, so it fails only if a sample meets that peak. With seed 2 it also exceeds its limit by 0.3% before the return, which was not examined.

@@ -26,6 +26,17 @@ func TestReadOnlyClusterPassesTheReadBarrier(t *testing.T) {
 	})
 }
 
+func TestReadOnlyValidatorReportsNoConversionOfNewRationales(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4})
+		s.runFor(time.Second)
+		s.nodes[0].restartWithConfig(func(_ *process, config *replica.Config) { config.IsReadOnly = true })
+		if s.runFor(time.Second); s.nodes[0].process.replica.AwaitsRationaleConversion(0) {
+			s.failf("the rationales of entry 0 await a conversion, although no earlier release has run")
+		}
+	})
+}
+
 func TestReadOnlyValidatorCutOffFromARunningClusterFailsTheReadBarrier(t *testing.T) {
 	for _, initialReadOnlyCount := range []int{1, 4} {
 		t.Run(fmt.Sprint(initialReadOnlyCount), func(t *testing.T) {

@@ -60,7 +60,7 @@ func (s *service) GetRationale(ctx context.Context, request *pb.GetRationaleRequ
 
 func describeOwnRationale(ctx context.Context, backend *Backend, text []byte, request *pb.GetRationaleRequest) (*pb.GetRationaleResponse, error) {
 	awaitsConversion, err := callOnLoop(ctx, backend, func(done func(bool, error)) {
-		done(backend.Replica.GetArchive().AwaitsConversion(request.GetIndex()), nil) // Without an index, it asks for entry 0, which is converted last.
+		done(backend.Replica.AwaitsRationaleConversion(request.GetIndex()), nil) // Without an index, it asks for entry 0, which is converted last.
 	})
 	if err != nil {
 		return nil, err

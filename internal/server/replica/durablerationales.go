@@ -109,3 +109,9 @@ func (r *Replica) FindRationale(queries []rationale.Query, done func(rationale.T
 func (r *Replica) MayHaveOldRationales(index uint64) bool {
 	return index < r.archiver.oldHistory.LogSize || !r.archiver.oldHistory.IsFinal
 }
+
+// AwaitsRationaleConversion reports whether this validator may have texts of the entry at index that it has not queued.
+// It asks the ledger first, because the converter of a read-only replica never learns which entries are old.
+func (r *Replica) AwaitsRationaleConversion(index uint64) bool {
+	return r.MayHaveOldRationales(index) && r.archive.AwaitsConversion(index)
+}
