@@ -194,6 +194,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Fault runs and an independent checker](measurements/fault-runs.md)
 - [Fault runs on new seeds](measurements/fault-seeds.md)
 - [The fault table](measurements/fault-table.md)
+- [Faults on real processes with protocol version 6](measurements/faults-on-version-6.md)
 - [Checks after the last fix](measurements/final-checks.md)
 - [History on an S3 server, and an index of a billion entries](measurements/history-on-s3.md)
 - [Latency on separate machines](measurements/latency.md)
