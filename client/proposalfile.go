@@ -28,6 +28,7 @@ import (
 type proposalFile struct {
 	IdempotencyKey string `json:"idempotency_key,omitempty"`
 	Caller         string `json:"caller,omitempty"`
+	ExecutionID    string `json:"execution_id,omitempty"`
 	// CreatedAt and IsUniqueToCreatedAt have no effect. Files of earlier releases have them.
 	CreatedAt           time.Time `json:"created_at,omitzero"`
 	IsUniqueToCreatedAt bool      `json:"is_unique_to_created_at,omitzero"`
@@ -62,7 +63,10 @@ func ReadProposalFileWithLimit(path string, maxBundleBytes uint64) (Request, err
 	if err != nil {
 		return Request{}, fmt.Errorf("%s: %w", path, err)
 	}
-	return Request{IdempotencyKey: file.IdempotencyKey, Caller: file.Caller, Change: file.getChange(), Bundle: evidence}, nil
+	return Request{
+		IdempotencyKey: file.IdempotencyKey, Caller: file.Caller, ExecutionID: file.ExecutionID,
+		Change: file.getChange(), Bundle: evidence,
+	}, nil
 }
 
 func readProposalFile(path string) (*proposalFile, error) {
@@ -194,7 +198,10 @@ func WriteProposalFile(path string, request Request) error {
 	if err != nil {
 		return err
 	}
-	file := proposalFile{IdempotencyKey: request.IdempotencyKey, Caller: request.Caller, Evidence: make([]evidenceReference, len(fileNames))}
+	file := proposalFile{
+		IdempotencyKey: request.IdempotencyKey, Caller: request.Caller, ExecutionID: request.ExecutionID,
+		Evidence: make([]evidenceReference, len(fileNames)),
+	}
 	file.Change.Action, file.Change.Resource = request.Change.GetAction(), request.Change.GetResource()
 	file.Change.Content = jsontext.Value(request.Change.GetContent())
 	for index, item := range request.Bundle.Manifest.GetItems() {

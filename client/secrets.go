@@ -33,7 +33,8 @@ func (r Request) scanWithLimit(ctx context.Context, maxWorkBytes int64, workerCo
 	if r.Bundle != nil {
 		evidence = r.Bundle.GetEvidence()
 	}
-	return secrets.NewScanner(ctx, maxWorkBytes, workerCount).ScanProposal(&pb.Proposal{IdempotencyKey: r.IdempotencyKey, Caller: r.Caller, Change: r.Change}, evidence)
+	proposal := &pb.Proposal{IdempotencyKey: r.IdempotencyKey, Caller: r.Caller, ExecutionId: r.ExecutionID, Change: r.Change}
+	return secrets.NewScanner(ctx, maxWorkBytes, workerCount).ScanProposal(proposal, evidence)
 }
 
 // CheckSecrets makes the check with which Submit begins. It is Request.CheckSecrets, but accepts a request that is already decided.

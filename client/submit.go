@@ -27,13 +27,16 @@ const maxUnaskedUploadBytes = 1 << 20
 
 // Request is a change with its evidence.
 type Request struct {
-	// IdempotencyKey defaults to a digest of the change, the manifest and the caller, so that repeating a request returns the
-	// first decision. Use BuildTimedKey if Bundle has no recent attestation: validators then need not search the archive.
+	// IdempotencyKey defaults to a digest of the change, the manifest, Caller and ExecutionID, so that repeating a request
+	// returns the first decision. Use BuildTimedKey if Bundle has no recent attestation: validators then need not search the archive.
 	IdempotencyKey string
 	// Caller is the identity for which a client with the gateway role proposes. The entry records it, and it is throttled separately.
 	Caller string
-	Change *pb.Change
-	Bundle *bundle.Bundle
+	// ExecutionID is an exclusive claim ID of a client with the gateway role. Any claim of the request's authorization
+	// uses it up, so other executors cannot apply a second request that has it.
+	ExecutionID string
+	Change      *pb.Change
+	Bundle      *bundle.Bundle
 	// Deprecated: CreatedAt has no effect. Pass the time to BuildTimedKey.
 	CreatedAt time.Time
 	// Deprecated: IsUniqueToCreatedAt has no effect. Use BuildTimedKey.
@@ -51,6 +54,7 @@ func (r Request) BuildProposal(clientName string) (*pb.Proposal, error) {
 		Client:         clientName,
 		IdempotencyKey: r.IdempotencyKey,
 		Caller:         r.Caller,
+		ExecutionId:    r.ExecutionID,
 		Change:         r.Change,
 		ManifestDigest: manifestDigest[:],
 	}
@@ -59,6 +63,9 @@ func (r Request) BuildProposal(clientName string) (*pb.Proposal, error) {
 			[]byte(r.Change.GetAction()), []byte(r.Change.GetResource()), []byte(r.Change.GetContent()), manifestDigest[:])
 		if r.Caller != "" {
 			key = signing.Hash("default-idempotency-key", key[:], []byte(r.Caller))
+		}
+		if r.ExecutionID != "" {
+			key = signing.Hash("default-execution-key", key[:], []byte(r.ExecutionID))
 		}
 		proposal.IdempotencyKey = key.String()[:32]
 	}

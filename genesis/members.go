@@ -33,6 +33,9 @@ func (l *Log) FindProposer(proposal *pb.Proposal) (*Client, error) {
 	if proposal.GetCaller() != "" && !client.HasRole(pb.Role_ROLE_GATEWAY) {
 		return nil, fmt.Errorf("client %q names a caller, which requires the gateway role", client.Name)
 	}
+	if proposal.GetExecutionId() != "" && !client.HasRole(pb.Role_ROLE_GATEWAY) {
+		return nil, fmt.Errorf("client %q sets execution_id, which requires the gateway role", client.Name)
+	}
 	matchesResource := func(pattern string) bool { return MatchResource(pattern, resource) }
 	if len(client.Resources) > 0 && !slices.ContainsFunc(client.Resources, matchesResource) {
 		return nil, fmt.Errorf("resource %q is outside the scope %q of client %q", resource, client.Resources, client.Name)

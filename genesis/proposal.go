@@ -38,6 +38,11 @@ func ValidateProposal(proposal *pb.Proposal) (*justification.Change, error) {
 			return nil, err
 		}
 	}
+	if executionID := proposal.GetExecutionId(); executionID != "" {
+		if err := validateText("execution_id", executionID, MaxClaimIDLength); err != nil {
+			return nil, err
+		}
+	}
 	if _, err := signing.DecodeDigest(proposal.GetManifestDigest()); err != nil {
 		return nil, fmt.Errorf("manifest_digest: %w", err)
 	}

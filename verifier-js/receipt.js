@@ -29,6 +29,7 @@ function verifyProposal(logId, clients, {proposal, expires_at_ms: expiresAtMs, s
   requireCondition(client?.roles.includes('ROLE_PROPOSER') && client, 'the client is not a proposer');
   requireCondition(!client.roles.includes('ROLE_CANARY'), 'canaries are not supported, and authorize nothing');
   requireCondition(!proposal.caller || client.roles.includes('ROLE_GATEWAY'), 'the client names a caller without the gateway role');
+  requireCondition(!proposal.execution_id || client.roles.includes('ROLE_GATEWAY'), 'the client sets execution_id without the gateway role');
   const {resource} = proposal.change;
   requireCondition(client.resources.length === 0 || client.resources.some((/** @type {string} */ pattern) => matchResource(pattern, resource)),
     'the resource is outside the scope of the client');

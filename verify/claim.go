@@ -51,6 +51,10 @@ var denials = map[pb.ClaimDenial]struct {
 	pb.ClaimDenial_CLAIM_DENIAL_UNCHECKED_ACTION:   {ErrRestricted, "must be checked against a new restriction or suspension"},
 	pb.ClaimDenial_CLAIM_DENIAL_TOO_MANY_OPEN_KEYS: {ErrNotPermitted, "must wait, because its client has the maximum number of exclusive claims without a result"},
 
+	pb.ClaimDenial_CLAIM_DENIAL_EXECUTION_ID_USED: {ErrClaimed, "has an execution ID that is already used"},
+	pb.ClaimDenial_CLAIM_DENIAL_EXECUTION_ID_OVERRULED: {
+		ErrWithdrawn, "has the execution ID of a proposal that is denied or withdrawn",
+	},
 	pb.ClaimDenial_CLAIM_DENIAL_MAY_CONFLICT_UNAPPLIED: {
 		ErrConflict, "must wait for the results of the claimed changes from before the upgrade to protocol version 4, or for one execution window",
 	},

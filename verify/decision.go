@@ -94,6 +94,9 @@ func (d *Decision) CheckProposal(proposal *pb.Proposal) error {
 	if proposal.GetCaller() != decided.GetCaller() {
 		return fmt.Errorf("decision is for caller %q, expected %q", decided.GetCaller(), proposal.GetCaller())
 	}
+	if proposal.GetExecutionId() != decided.GetExecutionId() {
+		return fmt.Errorf("decision has execution_id %q, expected %q", decided.GetExecutionId(), proposal.GetExecutionId())
+	}
 	if !proto.Equal(proposal, decided) {
 		return fmt.Errorf("decision is about another proposal: client %q with idempotency key %q, expected %q with %q",
 			decided.GetClient(), decided.GetIdempotencyKey(), proposal.GetClient(), proposal.GetIdempotencyKey())

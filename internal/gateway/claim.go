@@ -203,7 +203,7 @@ func newOtherExecutorAnswer(authorization *verify.Decision) error {
 }
 
 // checkOtherExecutors returns nil if no executor but a gateway of this client was granted authorization.
-// It searches the log, because the ledger reports an expiry in place of a claim.
+// It searches the log, because the authorization may lack an execution ID, and the ledger then reports only its expiry.
 func (e *exchange) checkOtherExecutors(ctx context.Context, authorization *verify.Decision) error {
 	for grant, err := range e.cluster.Search(ctx, &pb.SearchQuery{ClaimOf: &authorization.Index, Outcome: pb.Outcome_OUTCOME_CLAIMED}, authorization.Index) {
 		if err != nil {

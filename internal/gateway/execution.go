@@ -18,6 +18,7 @@ import (
 //	none                                may claim
 //	a grant                             waits for the result, then answers unknown
 //	not sent, or an operator's failure  may claim
+//	a grant to another executor         answers unknown, unless the call is recurring
 //	any other result                    answers completed or failed, unless the call is recurring
 
 // maxRepeatedGrants bounds how often an idempotent call passes under one authorization.
@@ -36,6 +37,8 @@ type claimState struct {
 	last *verify.Decision
 	// isDeleted means that retention has deleted that entry. last then has only its index, its claim ID and whether it is a grant.
 	isDeleted bool
+	// isForeign means that last grants an authorization with the call's execution ID to another executor.
+	isForeign bool
 }
 
 func (c *call) getClaimID() string { return fmt.Sprintf("gateway:%x", c.computeID()) }
@@ -78,6 +81,9 @@ func (p *pipeline) readState(ctx context.Context, answer *verify.Decision) (clai
 		}
 		return claimState{answer: answer, last: &verify.Decision{Index: record.GetBlockingIndex(), Entry: &pb.Entry{Claim: &pb.ClaimRecord{Claim: deleted}}}, isDeleted: true}, nil
 	}
+	if err == nil && record.GetDenial() == pb.ClaimDenial_CLAIM_DENIAL_KEY_CLOSED && last.Outcome == pb.Outcome_OUTCOME_CLAIMED {
+		return claimState{answer: answer, last: last, isForeign: true}, nil // The gateway's own grant leaves the ID open.
+	}
 	if err == nil && last.GetClaim().GetClaimId() != record.GetClaim().GetClaimId() {
 		err = errors.New("it has another claim ID with the same fingerprint; use another idempotency key")
 	}
@@ -93,6 +99,9 @@ func (e *exchange) applyState(ctx context.Context, state claimState) error {
 	e.isUnexecuted, e.isStateCurrent = false, false
 	if last := state.last; last != nil {
 		switch kind := last.GetClaim().GetKind(); {
+		case state.isForeign && !e.call.isRecurring:
+			return newForeignGrantAnswer(last)
+		case state.isForeign:
 		case kind == pb.ClaimKind_CLAIM_KIND_ACQUIRE:
 			return e.examineOpenGrant(ctx, last)
 		case state.isDeleted && !e.call.isRecurring:
@@ -128,13 +137,18 @@ func (e *exchange) examineOpenGrant(ctx context.Context, grant *verify.Decision)
 				break
 			}
 		}
-		if earlier == nil || earlier.GetClaim().GetKind() != pb.ClaimKind_CLAIM_KIND_ACQUIRE {
+		if !isGrantWithClaimID(earlier, e.call.getClaimID()) {
 			e.previous = grant
 			return errRepeatable
 		}
 		first = earlier
 	}
 	return unknown
+}
+
+// isGrantWithClaimID takes a claim's accepted entry, or nil. The grant of another executor has another claim ID.
+func isGrantWithClaimID(entry *verify.Decision, claimID string) bool {
+	return entry != nil && entry.GetClaim().GetKind() == pb.ClaimKind_CLAIM_KIND_ACQUIRE && entry.GetClaim().GetClaimId() == claimID
 }
 
 // checkExecution returns an error unless the request may claim its call. Its entry then has the denial of authorization, which may be nil.
@@ -219,6 +233,16 @@ func newClaimAnswer(status status, entry *verify.Decision, format string, argume
 func newUnknownAnswer(grant *verify.Decision, cause string) *answer {
 	return newClaimAnswer(statusUnknown, grant,
 		"%s; it may have been executed, and is not forwarded again until a result is recorded for claim ID %s", cause, grant.GetClaim().GetClaimId())
+}
+
+// newForeignGrantAnswer names the grant itself if that has several authorizations.
+func newForeignGrantAnswer(grant *verify.Decision) *answer {
+	a := newClaimAnswer(statusUnknown, grant, "another executor, client %q, has claimed this call in entry %d "+
+		"and may have executed it, so it was not forwarded", grant.GetClaim().GetClient(), grant.Index)
+	if a.ClaimID = ""; len(grant.GetClaim().GetEntryIndexes()) > 1 {
+		a.Entry = new(grant.Index)
+	}
+	return a
 }
 
 func (e *exchange) newCompletedAnswer(result *verify.Decision) *answer {

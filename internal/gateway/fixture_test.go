@@ -239,6 +239,8 @@ type faultyCluster struct {
 	*client.Client
 	// dropsClaims and dropsResults have the effect of a crash before that step.
 	dropsClaims, dropsResults bool
+	// omitsExecutionID gives the proposals of a release before 0.6.
+	omitsExecutionID bool
 	// keySuffix has the effect of an eviction of the idempotency keys without it, and so has each change of evictionCount.
 	keySuffix     string
 	evictionCount *atomic.Int64
@@ -309,6 +311,9 @@ func (c *faultyCluster) CollectEvidence(ctx context.Context, change *pb.Change, 
 
 func (c *faultyCluster) Submit(ctx context.Context, request client.Request) (*verify.Decision, error) {
 	request.IdempotencyKey += c.getKeySuffix()
+	if c.omitsExecutionID {
+		request.ExecutionID = ""
+	}
 	return c.runStep(pb.ClaimKind_CLAIM_KIND_UNSPECIFIED, func() (*verify.Decision, error) { return c.Client.Submit(ctx, request) })
 }
 

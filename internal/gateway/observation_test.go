@@ -100,7 +100,7 @@ func TestRestrictionOfAnObservedDomainAffectsOnlyUnexecutedCalls(t *testing.T) {
 	deployment, cluster := startCluster(t.TempDir(), "../../cmd/declog/testdata/error-free-judges.toml")
 	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
 	f := newFixtureInCluster(t, deployment)
-	f.startFaultyInstance(&faultyCluster{dropsClaims: true}, nil).requireStatus(statusUnavailable, approvedCall)
+	f.startFaultyInstance(&faultyCluster{dropsClaims: true, omitsExecutionID: true}, nil).requireStatus(statusUnavailable, approvedCall)
 	commit := f.requireCounts(1, 0)[0]
 	version4ClaimID := commit.GetProposal().GetIdempotencyKey()
 	require.Value(f.admin.ClaimOnce(t.Context(), verify.GateOptions{AllowSimulation: true, ClaimID: version4ClaimID}, commit))

@@ -30,7 +30,7 @@ func buildResult(grant *verify.Decision, result outcome) client.ExclusiveClaim {
 
 // recordUnforwarded takes the entry that grant follows, or nil. If that is a grant too, its call was forwarded.
 func (e *exchange) recordUnforwarded(grant, previous *verify.Decision) {
-	if previous != nil && previous.GetClaim().GetKind() == pb.ClaimKind_CLAIM_KIND_ACQUIRE {
+	if isGrantWithClaimID(previous, grant.GetClaim().GetClaimId()) {
 		e.recordOutcome(grant, outcome{kind: pb.ClaimKind_CLAIM_KIND_ENDED, note: "forwarded by an earlier request"})
 	} else {
 		e.recordOutcome(grant, unsentOutcome)

@@ -63,7 +63,10 @@ func (e *exchange) decideGeneration(ctx context.Context, g generation) (*verify.
 }
 
 func (e *exchange) buildRequest(g generation) client.Request {
-	return client.Request{IdempotencyKey: g.getKey(), Caller: e.call.caller.name, Change: e.call.change, Bundle: e.evidence}
+	return client.Request{
+		IdempotencyKey: g.getKey(), Caller: e.call.caller.name, ExecutionID: e.call.getClaimID(),
+		Change: e.call.change, Bundle: e.evidence,
+	}
 }
 
 // startSubmission joins the submission of g that an earlier request has left running, if there is one.

@@ -13,7 +13,7 @@ import (
 
 // RulesID names the rules and the decoders of this package, so that a validator can tell whether a client has already
 // run the same scan. TestRulesIDCoversTheSources fails with the new value after each change of them.
-const RulesID = "dc9576177ccc4626"
+const RulesID = "186aef35e62fa72b"
 
 // ErrSecret is in the error for a message that holds a secret, or content that cannot be scanned.
 var ErrSecret = errors.New("secrets must not enter the log")
@@ -27,6 +27,7 @@ func (s *Scanner) ScanProposal(proposal *pb.Proposal, evidence *pb.Evidence) err
 	parts := []part{
 		{"the idempotency key", []byte(proposal.GetIdempotencyKey())},
 		{"the caller", []byte(proposal.GetCaller())},
+		{"the execution ID", []byte(proposal.GetExecutionId())},
 		{"the change's action", []byte(proposal.GetChange().GetAction())},
 		{"the change's resource", []byte(proposal.GetChange().GetResource())},
 		{"the change's content", []byte(proposal.GetChange().GetContent())},

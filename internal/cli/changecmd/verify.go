@@ -72,7 +72,8 @@ func verifyCertificateFile(
 	return console.ConvertDecision(decision)
 }
 
-// checkProposalFile takes the client and the caller from the certificate, and the idempotency key unless the file has one.
+// checkProposalFile takes the client and the caller from the certificate, and the idempotency key and the
+// execution ID unless the file has them.
 func checkProposalFile(decision *verify.Decision, path string) error {
 	request, err := client.ReadProposalFileWithLimit(path, decision.Configuration.Parameters.GetMaxBundleBytes())
 	if err != nil {
@@ -83,7 +84,7 @@ func checkProposalFile(decision *verify.Decision, path string) error {
 		return fmt.Errorf("certificate does not match %s: entry %d is a governance action that concerns no change", path, decision.Index)
 	}
 	request.IdempotencyKey = cmp.Or(request.IdempotencyKey, certified.GetIdempotencyKey())
-	request.Caller = certified.GetCaller()
+	request.Caller, request.ExecutionID = certified.GetCaller(), cmp.Or(request.ExecutionID, certified.GetExecutionId())
 	proposal, err := request.BuildProposal(certified.GetClient())
 	if err != nil {
 		return err

@@ -125,7 +125,7 @@ func DecodeAttempt(encoded []byte) (*pb.Attempt, AttemptBytes, error) {
 	proposal.Version, proposal.Client, proposal.IdempotencyKey = proposalReader.ReadUint32(1), proposalReader.ReadString(2), proposalReader.ReadString(3)
 	parts.Change = proposalReader.ReadMessage(4)
 	proposal.Change, proposal.ManifestDigest = selectIfPresent(parts.Change, change), proposalReader.ReadBytes(5)
-	proposal.Caller = proposalReader.ReadString(6)
+	proposal.Caller, proposal.ExecutionId = proposalReader.ReadString(6), proposalReader.ReadString(7)
 
 	changeReader := wire.NewReader(parts.Change)
 	change.Action, change.Resource, change.Content = changeReader.ReadString(1), changeReader.ReadString(2), changeReader.ReadString(3)

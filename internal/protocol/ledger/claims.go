@@ -162,12 +162,13 @@ func (l *Ledger) acquireClaim(claim *pb.Claim, timeMs int64) *pb.ClaimRecord {
 		return record
 	}
 	footprints := l.conflicts.footprints.listFootprints(claim.GetEntryIndexes()...)
-	if denial := l.validateClaim(claim, footprints); denial != nil {
+	if denial := cmp.Or(l.denyExecutionIDs(claim, footprints, isRetry), l.validateClaim(claim, footprints)); denial != nil {
 		denial.Claim = claim
 		return denial
 	}
 	if !isRetry {
 		l.authorizations.grantClaim(claim, l.getMonotonicTimeMs())
+		l.consumeExecutionIDs(claim, footprints)
 	}
 	l.openFootprints(footprints, timeMs)
 	return record

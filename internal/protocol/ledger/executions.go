@@ -14,6 +14,7 @@ import (
 //	a grant             | open       | a result, or a grant of the same authorization that names the entry
 //	CLAIM_KIND_STARTED  | closed     | a result other than CLAIM_KIND_UNSENT
 //	any other result    | closed     | a grant that names the entry
+//	a foreign grant     | closed     | a grant that names the entry; see executionids.go
 //
 // So a client that names no entry is granted a key once, whatever authorizations it has. No clock ends an open key.
 
@@ -48,10 +49,12 @@ func getOpenCountKey(client string) conflictKey {
 // getAuthorizationBits returns 0 exactly if the claim does not name one authorization.
 func getAuthorizationBits(claim *pb.Claim) uint32 {
 	if indexes := claim.GetEntryIndexes(); len(indexes) == 1 {
-		return uint32(indexes[0]%(acceptsResultFlag-1)) + 1
+		return computeIndexBits(indexes[0])
 	}
 	return 0
 }
+
+func computeIndexBits(entryIndex uint64) uint32 { return uint32(entryIndex%(acceptsResultFlag-1)) + 1 }
 
 // getAuthorizationIndex returns the latest index up to lastIndex that has authorizationBits, or 0 if the last grant has no authorization.
 func (e *execution) getAuthorizationIndex() uint64 {
@@ -66,7 +69,11 @@ func (l *Ledger) findExecution(claim *pb.Claim) *execution {
 	if !l.getRules().HasExecutionKeys {
 		return nil
 	}
-	record := l.executions.findRecord(getExecutionKey(claim))
+	return l.findExecutionByKey(getExecutionKey(claim))
+}
+
+func (l *Ledger) findExecutionByKey(key conflictKey) *execution {
+	record := l.executions.findRecord(key)
 	if record.value == 0 {
 		return nil
 	}

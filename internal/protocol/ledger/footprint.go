@@ -40,6 +40,8 @@ type footprint struct {
 	sources []byte
 	// escalationEnd is one more than the index of the escalation that an approval resolves, or 0 for a commit.
 	escalationEnd uint64
+	// executionKey is that of Proposal.execution_id, or zero.
+	executionKey conflictKey
 	// dependencies has distinct keys.
 	dependencies []dependency
 }
@@ -103,6 +105,7 @@ func (f *footprint) addEvidence(entry *pb.Entry, maxTimeMs int64, writesParts fu
 	change := entry.GetDecision().GetSignedProposal().GetProposal().GetChange()
 	f.decidedAtMs, f.actionChecksum, f.resource = entry.GetLedgerTimeMs(), computeActionChecksum(change.GetAction()), change.GetResource()
 	f.affectedNames = genesis.ListAffectedNames(change)
+	f.executionKey = getProposalExecutionKey(entry.GetDecision().GetSignedProposal().GetProposal())
 	items := make([]itemSummary, 0, typicalAttestationCount)
 	for item := range listItemSummaries(entry.GetDecision().GetEvidenceSummary(), maxTimeMs) {
 		items = append(items, item)
@@ -223,12 +226,14 @@ const (
 	affectedNameFlag
 	sourceFlag
 	dependencyHasNewestTime
+	// executionKeyFlag stands for executionKey, which is among the values.
+	executionKeyFlag
 )
 
 // maxSharedTimes is the number of a footprint's distinct times that its shape can refer to. Further ones are repeated.
 const maxSharedTimes = 8
 
-// evidenceCodec splits a footprint into its values, which are its changeKey and its distinct times, and its shape, which is all else.
+// evidenceCodec splits a footprint into its values, which are its own keys and its distinct times, and its shape, which is all else.
 // Changes of one kind have the same shape, so a chunk stores that once.
 type evidenceCodec struct {
 	shape, values recordReader
@@ -270,6 +275,9 @@ func (c *evidenceCodec) encodeEvidence(f *footprint) {
 		c.shape = append(append(c.shape, sourceFlag), sources.readBytes(crc32.Size)...)
 		c.appendTime(f.attestedAtMs - int64(sources.readUnsigned()))
 	}
+	if f.executionKey != (conflictKey{}) {
+		c.shape, c.values = append(c.shape, executionKeyFlag), append(c.values, f.executionKey[:]...)
+	}
 	for _, name := range f.affectedNames {
 		c.shape = protowire.AppendString(append(c.shape, affectedNameFlag), name)
 	}
@@ -304,6 +312,8 @@ func (f *footprint) decodeEvidence(shape, values recordReader) {
 		case sourceFlag:
 			f.sources = append(slices.Grow(f.sources, len(c.shape)), c.shape.readBytes(crc32.Size)...)
 			f.sources = binary.AppendUvarint(f.sources, uint64(f.attestedAtMs-c.readTime()))
+		case executionKeyFlag:
+			f.executionKey = conflictKey(c.values.readBytes(len(f.executionKey)))
 		case affectedNameFlag:
 			f.affectedNames = append(f.affectedNames, string(c.shape.readDelimited()))
 		default:

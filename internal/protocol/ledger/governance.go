@@ -131,6 +131,9 @@ func (l *Ledger) applyActions(batch *Batch) {
 		if resolution := signed.GetAction().GetResolution(); resolution != nil && !l.getRules().HasReviewers {
 			resolution.Team = ""
 		}
+		if !l.getRules().IsVersion6 {
+			clearVersion6ProposalFields(signed)
+		}
 		if err := l.applyAction(signed, ingress); err != nil {
 			l.result.RejectedActions = append(l.result.RejectedActions, RejectedAction{ActionID: signing.HashAction(signed.GetAction()), Ingress: ingress, Err: err})
 		}
@@ -186,6 +189,7 @@ func (l *Ledger) applyAction(signed *pb.SignedAction, ingress int) error {
 		entry.Configuration = l.log.Reference
 	}
 	l.appendGovernance(entry, signing.HashAction(signed.GetAction()), keyID)
+	l.trackOverruling(signed, entry.GetIndex())
 	label, waiver := signed.GetAction().GetLabel(), signed.GetAction().GetWaiver()
 	if waiver != nil {
 		l.setWaiver(record)

@@ -3,6 +3,10 @@ package ledger
 import (
 	"slices"
 
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -29,7 +33,21 @@ func hasVersion6Field(body *pb.Ballot) bool {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(body.GetAttempts(), func(attempt *pb.Attempt) bool {
+		return attempt.GetSignedProposal().GetProposal().GetExecutionId() != ""
+	})
+}
+
+// clearVersion6ProposalFields drops from each proposal in signed what earlier releases dropped as unknown.
+func clearVersion6ProposalFields(signed *pb.SignedAction) {
+	_ = protorange.Range(signed.ProtoReflect(), func(path protopath.Values) error { // The function returns no error.
+		if message, isMessage := path.Index(-1).Value.Interface().(protoreflect.Message); isMessage {
+			if proposal, isProposal := message.Interface().(*pb.Proposal); isProposal {
+				proposal.ExecutionId = ""
+			}
+		}
+		return nil
+	})
 }
 
 // skipLaterBallots returns the batch that a block before version 6 decoded to. A faulty validator may have ordered

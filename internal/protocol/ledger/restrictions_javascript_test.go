@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -115,4 +116,32 @@ func (h *harness) checkBothVerifiers(valid, invalid []*pb.Certificate) {
 	if output, err := command.CombinedOutput(); err != nil || string(output) != expected.String() {
 		t.Errorf("error is %v and output is\n%s\nexpected\n%s", err, output, expected.String())
 	}
+}
+
+func TestJavaScriptAndGoVerifyExecutionIDs(t *testing.T) {
+	h := newExecutionHarness(t)
+	first, second := h.commitExecution("call"), h.commitExecution("call")
+	h.applyAction(h.draftResolution(h.escalateChange("zone", setCallID), false))
+	h.requireClaim(executionIDOverruled, "executor", first)
+	h.requireExclusive(accepted, acquireKind, nil, first)
+	h.requireClaim(executionIDUsed, "executor", second)
+	var valid []*pb.Certificate
+	for index := range uint64(len(h.entries)) {
+		valid = append(valid, h.forgeReceipt(index, func(*pb.Certificate) {}))
+	}
+	replaceProposal := func(isSigned bool, edit func(*pb.Proposal)) *pb.Certificate {
+		return h.forgeReceipt(first, func(c *pb.Certificate) {
+			signed := c.GetEntry().GetDecision().GetSignedProposal()
+			if edit(signed.GetProposal()); isSigned {
+				id := signing.HashProposal(signed.GetProposal())
+				message := signing.BuildProposalMessage(h.Log.ID, id, signed.GetExpiresAtMs())
+				signed.Signature = genesistest.DeriveKey(signed.GetProposal().GetClient()).Sign(message)
+			}
+		})
+	}
+	valid = append(valid, replaceProposal(true, func(p *pb.Proposal) { p.Client, p.ExecutionId = "other", "" }))
+	h.checkBothVerifiers(valid, []*pb.Certificate{
+		replaceProposal(false, func(p *pb.Proposal) { p.ExecutionId = "" }),
+		replaceProposal(true, func(p *pb.Proposal) { p.Client = "other" }), // It lacks the gateway role.
+	})
 }

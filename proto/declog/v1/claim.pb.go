@@ -143,6 +143,11 @@ const (
 	ClaimDenial_CLAIM_DENIAL_TOO_MANY_OPEN_KEYS ClaimDenial = 42
 	// The restriction or suspension at blocking_index is not below Claim.checked_end_index.
 	ClaimDenial_CLAIM_DENIAL_UNCHECKED_ACTION ClaimDenial = 43
+	// Since version 6. The claim is not the exclusive claim of Proposal.execution_id, and that ID has a grant, whose last
+	// entry is at blocking_index. Without that index, the claim itself would use the ID twice.
+	ClaimDenial_CLAIM_DENIAL_EXECUTION_ID_USED ClaimDenial = 44
+	// Likewise, but the entry at withdrawal_index has withdrawn or denied a proposal with that ID.
+	ClaimDenial_CLAIM_DENIAL_EXECUTION_ID_OVERRULED ClaimDenial = 45
 )
 
 // Enum value maps for ClaimDenial.
@@ -172,6 +177,8 @@ var (
 		41: "CLAIM_DENIAL_KEY_CLOSED",
 		42: "CLAIM_DENIAL_TOO_MANY_OPEN_KEYS",
 		43: "CLAIM_DENIAL_UNCHECKED_ACTION",
+		44: "CLAIM_DENIAL_EXECUTION_ID_USED",
+		45: "CLAIM_DENIAL_EXECUTION_ID_OVERRULED",
 	}
 	ClaimDenial_value = map[string]int32{
 		"CLAIM_DENIAL_UNSPECIFIED":            0,
@@ -198,6 +205,8 @@ var (
 		"CLAIM_DENIAL_KEY_CLOSED":             41,
 		"CLAIM_DENIAL_TOO_MANY_OPEN_KEYS":     42,
 		"CLAIM_DENIAL_UNCHECKED_ACTION":       43,
+		"CLAIM_DENIAL_EXECUTION_ID_USED":      44,
+		"CLAIM_DENIAL_EXECUTION_ID_OVERRULED": 45,
 	}
 )
 
@@ -1069,7 +1078,7 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x10CLAIM_KIND_QUERY\x10\x06\x12\x15\n" +
 	"\x11CLAIM_KIND_UNSENT\x10\a\x12\x16\n" +
 	"\x12CLAIM_KIND_STARTED\x10\b\x12\x14\n" +
-	"\x10CLAIM_KIND_ENDED\x10\t*\x90\x06\n" +
+	"\x10CLAIM_KIND_ENDED\x10\t*\xdd\x06\n" +
 	"\vClaimDenial\x12\x1c\n" +
 	"\x18CLAIM_DENIAL_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cCLAIM_DENIAL_ALREADY_CLAIMED\x10\x01\x12\x1f\n" +
@@ -1095,7 +1104,9 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x15CLAIM_DENIAL_KEY_OPEN\x10(\x12\x1b\n" +
 	"\x17CLAIM_DENIAL_KEY_CLOSED\x10)\x12#\n" +
 	"\x1fCLAIM_DENIAL_TOO_MANY_OPEN_KEYS\x10*\x12!\n" +
-	"\x1dCLAIM_DENIAL_UNCHECKED_ACTION\x10+\"\x04\b\x12\x10\x12B\x9a\x01\n" +
+	"\x1dCLAIM_DENIAL_UNCHECKED_ACTION\x10+\x12\"\n" +
+	"\x1eCLAIM_DENIAL_EXECUTION_ID_USED\x10,\x12'\n" +
+	"#CLAIM_DENIAL_EXECUTION_ID_OVERRULED\x10-\"\x04\b\x12\x10\x12B\x9a\x01\n" +
 	"\rcom.declog.v1B\n" +
 	"ClaimProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"

@@ -210,7 +210,10 @@ type Proposal struct {
 	Change         *Change                `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
 	ManifestDigest []byte                 `protobuf:"bytes,5,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
 	// The identity for which a client with ROLE_GATEWAY proposes. Only that client vouches for it.
-	Caller        string `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
+	Caller string `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
+	// Since version 6, for a client with ROLE_GATEWAY: one of its exclusive claim IDs. Every claim of the proposal's
+	// authorization uses that ID up, whoever the claimant is.
+	ExecutionId   string `protobuf:"bytes,7,opt,name=execution_id,json=executionId,proto3" json:"execution_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +286,13 @@ func (x *Proposal) GetManifestDigest() []byte {
 func (x *Proposal) GetCaller() string {
 	if x != nil {
 		return x.Caller
+	}
+	return ""
+}
+
+func (x *Proposal) GetExecutionId() string {
+	if x != nil {
+		return x.ExecutionId
 	}
 	return ""
 }
@@ -1107,14 +1117,15 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\x06Change\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\tR\acontent\"\xd1\x01\n" +
+	"\acontent\x18\x03 \x01(\tR\acontent\"\xf4\x01\n" +
 	"\bProposal\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12)\n" +
 	"\x06change\x18\x04 \x01(\v2\x11.declog.v1.ChangeR\x06change\x12'\n" +
 	"\x0fmanifest_digest\x18\x05 \x01(\fR\x0emanifestDigest\x12\x16\n" +
-	"\x06caller\x18\x06 \x01(\tR\x06caller\"\x83\x01\n" +
+	"\x06caller\x18\x06 \x01(\tR\x06caller\x12!\n" +
+	"\fexecution_id\x18\a \x01(\tR\vexecutionId\"\x83\x01\n" +
 	"\x0eSignedProposal\x12/\n" +
 	"\bproposal\x18\x01 \x01(\v2\x13.declog.v1.ProposalR\bproposal\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
