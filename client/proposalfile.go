@@ -26,9 +26,10 @@ import (
 
 // proposalFile is the format that docs/reference/cli.md describes.
 type proposalFile struct {
-	IdempotencyKey string `json:"idempotency_key,omitempty"`
-	Caller         string `json:"caller,omitempty"`
-	ExecutionID    string `json:"execution_id,omitempty"`
+	IdempotencyKey string    `json:"idempotency_key,omitempty"`
+	Caller         string    `json:"caller,omitempty"`
+	ExecutionID    string    `json:"execution_id,omitempty"`
+	ProposedAt     time.Time `json:"proposed_at,omitzero"`
 	// CreatedAt and IsUniqueToCreatedAt have no effect. Files of earlier releases have them.
 	CreatedAt           time.Time `json:"created_at,omitzero"`
 	IsUniqueToCreatedAt bool      `json:"is_unique_to_created_at,omitzero"`
@@ -65,7 +66,7 @@ func ReadProposalFileWithLimit(path string, maxBundleBytes uint64) (Request, err
 	}
 	return Request{
 		IdempotencyKey: file.IdempotencyKey, Caller: file.Caller, ExecutionID: file.ExecutionID,
-		Change: file.getChange(), Bundle: evidence,
+		ProposedAt: file.ProposedAt, Change: file.getChange(), Bundle: evidence,
 	}, nil
 }
 
@@ -200,7 +201,7 @@ func WriteProposalFile(path string, request Request) error {
 	}
 	file := proposalFile{
 		IdempotencyKey: request.IdempotencyKey, Caller: request.Caller, ExecutionID: request.ExecutionID,
-		Evidence: make([]evidenceReference, len(fileNames)),
+		ProposedAt: request.ProposedAt, Evidence: make([]evidenceReference, len(fileNames)),
 	}
 	file.Change.Action, file.Change.Resource = request.Change.GetAction(), request.Change.GetResource()
 	file.Change.Content = jsontext.Value(request.Change.GetContent())

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"google.golang.org/protobuf/proto"
@@ -188,6 +189,8 @@ func TestProposalFileKeepsEachFieldOfARequest(t *testing.T) {
 		switch name := fields.Type().Field(index).Name; {
 		case fields.Field(index).Kind() == reflect.String:
 			fields.Field(index).SetString(name)
+		case name == "ProposedAt":
+			request.ProposedAt = time.UnixMilli(1_800_000_000_123)
 		case !slices.Contains([]string{"Change", "Bundle", "CreatedAt", "IsUniqueToCreatedAt"}, name):
 			t.Errorf("the test sets no value for Request.%s", name)
 		}

@@ -27,7 +27,7 @@ const maxUnaskedUploadBytes = 1 << 20
 
 // Request is a change with its evidence.
 type Request struct {
-	// IdempotencyKey defaults to a digest of the change, the manifest, Caller and ExecutionID, so that repeating a request
+	// IdempotencyKey defaults to a digest of the other fields, so that repeating a request
 	// returns the first decision. Use BuildTimedKey if Bundle has no recent attestation: validators then need not search the archive.
 	IdempotencyKey string
 	// Caller is the identity for which a client with the gateway role proposes. The entry records it, and it is throttled separately.
@@ -35,8 +35,11 @@ type Request struct {
 	// ExecutionID is an exclusive claim ID of a client with the gateway role. Any claim of the request's authorization
 	// uses it up, so other executors cannot apply a second request that has it.
 	ExecutionID string
-	Change      *pb.Change
-	Bundle      *bundle.Bundle
+	// ProposedAt, unless zero, has the effect of the time in BuildTimedKey, for any IdempotencyKey. A retry needs the same
+	// value. Once retention has deleted an entry, a request needs one of the two, or an attestation.
+	ProposedAt time.Time
+	Change     *pb.Change
+	Bundle     *bundle.Bundle
 	// Deprecated: CreatedAt has no effect. Pass the time to BuildTimedKey.
 	CreatedAt time.Time
 	// Deprecated: IsUniqueToCreatedAt has no effect. Use BuildTimedKey.
@@ -58,6 +61,9 @@ func (r Request) BuildProposal(clientName string) (*pb.Proposal, error) {
 		Change:         r.Change,
 		ManifestDigest: manifestDigest[:],
 	}
+	if !r.ProposedAt.IsZero() {
+		proposal.ProposedAtMs = r.ProposedAt.UnixMilli()
+	}
 	if proposal.IdempotencyKey == "" {
 		key := signing.Hash("default-idempotency-key",
 			[]byte(r.Change.GetAction()), []byte(r.Change.GetResource()), []byte(r.Change.GetContent()), manifestDigest[:])
@@ -66,6 +72,9 @@ func (r Request) BuildProposal(clientName string) (*pb.Proposal, error) {
 		}
 		if r.ExecutionID != "" {
 			key = signing.Hash("default-execution-key", key[:], []byte(r.ExecutionID))
+		}
+		if proposal.ProposedAtMs != 0 {
+			key = signing.Hash("default-dated-key", key[:], fmt.Append(nil, proposal.ProposedAtMs))
 		}
 		proposal.IdempotencyKey = key.String()[:32]
 	}

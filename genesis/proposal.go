@@ -43,6 +43,9 @@ func ValidateProposal(proposal *pb.Proposal) (*justification.Change, error) {
 			return nil, err
 		}
 	}
+	if timeMs := proposal.GetProposedAtMs(); timeMs < 0 {
+		return nil, fmt.Errorf("proposed_at_ms is %d, expected a time after 1970, or 0 for none", timeMs)
+	}
 	if _, err := signing.DecodeDigest(proposal.GetManifestDigest()); err != nil {
 		return nil, fmt.Errorf("manifest_digest: %w", err)
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -34,6 +35,8 @@ type Workspace struct {
 	// PlanID is the member terraform.plan in the content of each change.
 	PlanID  string
 	Changes []Change
+	// ReferenceTime is that of the plan, which the directory keeps for reruns.
+	ReferenceTime time.Time
 	// ExemptResources are not in Changes, because Exemptions cover them.
 	ExemptResources []ExemptResource
 	Exemptions      *pb.ExemptionList
@@ -108,7 +111,7 @@ func OpenWorkspace(directory string, plan *Plan) (*Workspace, error) {
 	}
 	return &Workspace{
 		Directory: directory, PlanID: plan.computeID(key), Changes: collectChanges(mappers...), ExemptResources: plan.ListExemptResources(), Exemptions: plan.Exemptions,
-		digestKey: key, references: listReferences(mappers...), moves: plan.listMoves(),
+		ReferenceTime: plan.ReferenceTime, digestKey: key, references: listReferences(mappers...), moves: plan.listMoves(),
 	}, nil
 }
 

@@ -34,6 +34,8 @@ type exchange struct {
 	runningCall *runningCall
 	// evidence is the latest that this request has collected, or nil if that is outdated.
 	evidence *bundle.Bundle
+	// collectedAt dates the proposals with evidence, whose request ID no earlier proposal can have.
+	collectedAt time.Time
 	// authorization is the commit or approval that this request has claimed, and grant the entry of that claim.
 	authorization, grant *verify.Decision
 	// previous is the last entry of the call's claim ID, if this request may claim after it.

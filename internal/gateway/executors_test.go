@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -39,4 +40,12 @@ func TestLateRetryIsNotForwardedAfterTheClaimOfAnotherExecutor(t *testing.T) {
 	requireText(t, retry.body, "another executor")
 	requireEqual(t, retry.entry, commit.Index)
 	f.requireCounts(2, 0)
+}
+
+// V5-490. After a deletion by retention, validators refuse a proposal without a time.
+func TestProposalWithoutAnAttestationHasATime(t *testing.T) {
+	f, startedAt := newFixture(t), time.Now()
+	f.startInstance().requireStatus(statusPending, escalatedCall)
+	timeMs := f.requireCounts(1, 0)[0].GetProposal().GetProposedAtMs()
+	requireEqual(t, startedAt.UnixMilli() <= timeMs && timeMs <= time.Now().UnixMilli(), true)
 }

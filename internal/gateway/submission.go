@@ -65,7 +65,7 @@ func (e *exchange) decideGeneration(ctx context.Context, g generation) (*verify.
 func (e *exchange) buildRequest(g generation) client.Request {
 	return client.Request{
 		IdempotencyKey: g.getKey(), Caller: e.call.caller.name, ExecutionID: e.call.getClaimID(),
-		Change: e.call.change, Bundle: e.evidence,
+		ProposedAt: e.collectedAt, Change: e.call.change, Bundle: e.evidence,
 	}
 }
 
@@ -108,6 +108,6 @@ func (e *exchange) collectEvidence(ctx context.Context) error {
 	if err != nil {
 		return newAnswer(statusUnavailable, "collect evidence: %v", err)
 	}
-	e.evidence = evidence
+	e.evidence, e.collectedAt = evidence, time.Now()
 	return nil
 }

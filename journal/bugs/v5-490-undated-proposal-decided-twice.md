@@ -1,16 +1,13 @@
-# V5-490: an undated proposal is decided again after retention (open)
+# V5-490: an undated proposal was decided again after retention
 
 **Found by** a model that compared the manual with the promises of release 0.4. The fix of [V5-49](v5-49-retry-after-retention.md) had left this case, and the manual described it as intended.
 
 **Symptom.** With a retention of 20 s, a proposal without a domain, a timed key or an attestation escalated. After its entry was deleted, the same file escalated again at a later index. With the default retention, the retry got the first decision.
-That breaks the promise that no proposal is decided twice. The second decision is never a commit, but operators can approve it.
+That broke the promise that no proposal is decided twice. The second decision was never a commit, but operators could approve it.
 
 **Cause.** Such a proposal has no time, so its retry and its first submission have the same bytes, and the log has no trace of the first.
+Validators let it pass if it could not commit, because a gateway had no way to date a call without an attestation.
 
-**Why it stays.** A refusal avoids it, so it is no limit. But from the first deletion on, that refusal would keep every undated change without a domain from the operators. A digest of each such proposal would have to outlast retention, without a bound.
-Both designs are in V5-49, and no other was tried.
+**Fix.** From the first deletion on, the ingress and the checkers refuse every proposal without a time. The new field `proposed_at_ms` [supplies one without changing the key](../decisions/proposal-time.md).
 
-**What a refusal needs.** A gateway's key must be equal in all instances and retries of a call, because they find each other's proposal by it, so it cannot have a time.
-Refusing undated proposals would therefore stop each gateway call that has no attestation from escalating. The gateway first needs another identity for its retries, such as an execution ID in the proposal, which V5-491 needs too.
-
-**Test.** `TestUndatedEscalationIsNotDecidedAgainAfterRetention`, an expected failure. A fix by refusal must also change the last check of `TestUndatedProposalThatCanCommitIsRefusedAfterADeletion`.
+**Tests.** `TestUndatedProposalIsRefusedAfterADeletion` for a checker, and `TestUnattestedEscalationIsNotDecidedAgainAfterRetention` for the ingress. The latter also tries keys with the times 0 and -1, and an old, a negative and a future `proposed_at_ms`.

@@ -3,6 +3,7 @@ package changecmd
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -72,8 +73,8 @@ func verifyCertificateFile(
 	return console.ConvertDecision(decision)
 }
 
-// checkProposalFile takes the client and the caller from the certificate, and the idempotency key and the
-// execution ID unless the file has them.
+// checkProposalFile takes the client and the caller from the certificate, and the idempotency key, the
+// execution ID and the time unless the file has them.
 func checkProposalFile(decision *verify.Decision, path string) error {
 	request, err := client.ReadProposalFileWithLimit(path, decision.Configuration.Parameters.GetMaxBundleBytes())
 	if err != nil {
@@ -85,6 +86,9 @@ func checkProposalFile(decision *verify.Decision, path string) error {
 	}
 	request.IdempotencyKey = cmp.Or(request.IdempotencyKey, certified.GetIdempotencyKey())
 	request.Caller, request.ExecutionID = certified.GetCaller(), cmp.Or(request.ExecutionID, certified.GetExecutionId())
+	if request.ProposedAt.IsZero() {
+		request.ProposedAt = time.UnixMilli(certified.GetProposedAtMs())
+	}
 	proposal, err := request.BuildProposal(certified.GetClient())
 	if err != nil {
 		return err

@@ -69,20 +69,3 @@ func TestVotesOfABacklogKeepTheDiskWithinTheHotWindow(t *testing.T) {
 		require.NoError(t, s.checkDiskDuringBacklog(tinyHotBytes, false))
 	})
 }
-
-// A checker has the same inputs for a new proposal and for the retry of one whose entry retention has deleted.
-func TestUndatedEscalationIsNotDecidedAgainAfterRetention(t *testing.T) {
-	runWithoutHeal(t, func(s *simulation) {
-		s.startCluster(committee{validatorCount: 4, retention: offlineRetention})
-		s.requireCommit()
-		stopLoad := s.startSteadyLoad(archiveLoadInterval)
-		s.runFor(3 * offlineRetention)
-		stopLoad()
-		s.runUntilAnswered()
-		var violation error
-		if change := (&pb.Change{Action: "unknown.action", Resource: "a", Content: "{}"}); s.isChangeConfirmedUndecided(change) {
-			violation = fmt.Errorf("a checker confirms an undated proposal of %s as undecided after a deletion", change.GetAction())
-		}
-		knownbug.ExpectFailure(t, "V5-490", violation, "as undecided")
-	})
-}

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
@@ -389,28 +390,85 @@ func (s *simulation) isChangeConfirmedUndecided(change *pb.Change) bool {
 	return s.isProposalConfirmedUndecided(proposal, 0, 0)
 }
 
-func TestUndatedProposalThatCanCommitIsRefusedAfterADeletion(t *testing.T) {
+// V5-490. A checker has the same inputs for a new proposal and for the retry of one whose entry retention has deleted.
+func TestUndatedProposalIsRefusedAfterADeletion(t *testing.T) {
 	for _, acceptsAnyApproval := range []bool{true, false} {
 		t.Run(fmt.Sprint("acceptsAnyApproval=", acceptsAnyApproval), func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
 				s.startCluster(committee{validatorCount: 4, retention: offlineRetention, acceptsAnyApproval: acceptsAnyApproval})
-				change := s.requireCommit().proposal.GetChange()
-				if !s.isChangeConfirmedUndecided(change) {
-					s.failf("a checker refuses a proposal without a time before the first deletion")
+				changes := []*pb.Change{s.requireCommit().proposal.GetChange(), unmatchedChange}
+				for _, change := range changes {
+					if !s.isChangeConfirmedUndecided(change) {
+						s.failf("a checker refuses an undated proposal of %s before the first deletion", change.GetAction())
+					}
 				}
-				stopLoad := s.startSteadyLoad(archiveLoadInterval)
-				s.runFor(3 * offlineRetention)
-				stopLoad()
-				s.runUntilAnswered()
-				if isConfirmed := s.isChangeConfirmedUndecided(change); isConfirmed == acceptsAnyApproval {
-					s.failf("the checker's answer for a proposal without a time is %t", isConfirmed)
-				}
-				if !s.isChangeConfirmedUndecided(&pb.Change{Action: "unknown.action", Resource: "a", Content: "{}"}) {
-					s.failf("a checker refuses a change without a domain, which can only escalate")
+				s.runUntilFirstDeletion()
+				for _, change := range changes {
+					if s.isChangeConfirmedUndecided(change) {
+						s.failf("a checker confirms an undated proposal of %s as undecided after a deletion", change.GetAction())
+					}
 				}
 			})
 		})
 	}
+}
+
+var unmatchedChange = &pb.Change{Action: "unknown.action", Resource: "a", Content: "{}"}
+
+func (s *simulation) runUntilFirstDeletion() {
+	stopLoad := s.startSteadyLoad(archiveLoadInterval)
+	s.runFor(3 * offlineRetention)
+	stopLoad()
+	s.runUntilAnswered()
+}
+
+// submitUnattested returns the first validator's answer to unmatchedChange without evidence.
+func (s *simulation) submitUnattested(key string, proposedAtMs int64) (answer error) {
+	source := &workload.Case{Change: unmatchedChange, Bundle: require.Value(bundle.New(nil)), Expected: pb.Outcome_OUTCOME_ESCALATED}
+	r := &request{simulation: s, source: source, proposal: buildProposal(source, key)}
+	r.proposal.ProposedAtMs = proposedAtMs
+	r.proposalID = signing.HashProposal(r.proposal)
+	s.requestsByID[r.proposalID] = r
+	admitter, pending := s.nodes[0].process.replica.GetIngress(), errors.New("the proposal has no answer")
+	submission, err := admitter.Prepare(r.buildMessage())
+	if err != nil {
+		return err
+	}
+	admitter.Submit(submission, ingress.Waiter{OnDone: func(_ uint64, err error) { answer, pending = err, nil }})
+	s.runUntil(settlingTimeout, pollInterval, func() error { return pending })
+	return answer
+}
+
+func TestUnattestedEscalationIsNotDecidedAgainAfterRetention(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: offlineRetention})
+		s.requireCommit()
+		firstMs := startTimeMs + s.now.Milliseconds()
+		if err := errors.Join(s.submitUnattested("undated", 0), s.submitUnattested("dated", firstMs)); err != nil {
+			s.failf("before the first deletion: %v", err)
+		}
+		s.runUntilFirstDeletion()
+		nowMs := startTimeMs + s.now.Milliseconds()
+		for _, test := range []struct {
+			key, expected string
+			proposedAtMs  int64
+		}{
+			{"undated", "set proposed_at_ms", 0},
+			{"declog-time:0:a", "set proposed_at_ms", 0},
+			{"declog-time:-1:a", "set proposed_at_ms", 0},
+			{"dated", "retention has deleted", firstMs},
+			{"ancient", "retention has deleted", 1},
+			{"negative", "proposed_at_ms is -1", -1},
+			{"postdated", "after ledger time", nowMs + 24*time.Hour.Milliseconds()},
+		} {
+			if err := s.submitUnattested(test.key, test.proposedAtMs); err == nil || !strings.Contains(err.Error(), test.expected) {
+				s.failf("key %q: error is %v, expected %q", test.key, err, test.expected)
+			}
+		}
+		if err := s.submitUnattested("new", startTimeMs+s.now.Milliseconds()); err != nil {
+			s.failf("a proposal with a recent proposed_at_ms: %v", err)
+		}
+	})
 }
 
 func TestOldEvidenceIsAdmittedAfterAnIdlePeriod(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/store/search"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
@@ -63,6 +64,8 @@ func (r *requestReader) readRequest(ctx context.Context, change terraform.Change
 	if change.CreatedAt.UnixMilli() > 0 { // The change's content determines that time, so a rerun has the same key.
 		changeID, manifestDigest := signing.HashChange(change.Change), evidence.GetDigest()
 		request.IdempotencyKey = client.BuildTimedKey(change.CreatedAt.Truncate(time.Second), fmt.Sprintf("%x%x", changeID[:16], manifestDigest[:16]))
+	} else if search.FindAttestedTimeMs(evidence.Manifest) == 0 { // After a deletion by retention, validators require a time.
+		request.ProposedAt = r.workspace.ReferenceTime
 	}
 	if err := r.cluster.CheckSecrets(ctx, request); errors.Is(err, client.ErrSecret) { // Any other error is that of ctx, which Submit reports.
 		return client.Request{}, err

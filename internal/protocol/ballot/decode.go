@@ -126,6 +126,7 @@ func DecodeAttempt(encoded []byte) (*pb.Attempt, AttemptBytes, error) {
 	parts.Change = proposalReader.ReadMessage(4)
 	proposal.Change, proposal.ManifestDigest = selectIfPresent(parts.Change, change), proposalReader.ReadBytes(5)
 	proposal.Caller, proposal.ExecutionId = proposalReader.ReadString(6), proposalReader.ReadString(7)
+	proposal.ProposedAtMs = int64(proposalReader.ReadUint64(8))
 
 	changeReader := wire.NewReader(parts.Change)
 	change.Action, change.Resource, change.Content = changeReader.ReadString(1), changeReader.ReadString(2), changeReader.ReadString(3)

@@ -111,7 +111,10 @@ func TestExecutionIDNeedsTheGatewayRole(t *testing.T) {
 
 // Release 0.5 skipped a ballot with an unknown field, and dropped such a field from an action.
 func TestVersion5BlockIgnoresLaterProposalFields(t *testing.T) {
-	for name, setField := range map[string]func(*pb.Proposal){"execution_id": setCallID} {
+	for name, setField := range map[string]func(*pb.Proposal){
+		"execution_id":   setCallID,
+		"proposed_at_ms": func(source *pb.Proposal) { source.ProposedAtMs = startTimeMs },
+	} {
 		t.Run(name, func(t *testing.T) {
 			h := newEmptyHarness(t, genesistest.New(4, signing.Ed25519Verifier{}, snapshotEveryBlock))
 			h.blockVersion = version5

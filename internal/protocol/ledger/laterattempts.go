@@ -34,7 +34,8 @@ func hasVersion6Field(body *pb.Ballot) bool {
 		}
 	}
 	return slices.ContainsFunc(body.GetAttempts(), func(attempt *pb.Attempt) bool {
-		return attempt.GetSignedProposal().GetProposal().GetExecutionId() != ""
+		source := attempt.GetSignedProposal().GetProposal()
+		return source.GetExecutionId() != "" || source.GetProposedAtMs() != 0
 	})
 }
 
@@ -43,7 +44,7 @@ func clearVersion6ProposalFields(signed *pb.SignedAction) {
 	_ = protorange.Range(signed.ProtoReflect(), func(path protopath.Values) error { // The function returns no error.
 		if message, isMessage := path.Index(-1).Value.Interface().(protoreflect.Message); isMessage {
 			if proposal, isProposal := message.Interface().(*pb.Proposal); isProposal {
-				proposal.ExecutionId = ""
+				proposal.ExecutionId, proposal.ProposedAtMs = "", 0
 			}
 		}
 		return nil

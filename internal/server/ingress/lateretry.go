@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
-	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/search"
@@ -30,8 +28,6 @@ type retrySearch struct {
 	// undatedEndIndex is the index below which the search ignores the query's first time.
 	undatedEndIndex uint64
 	boundMs         int64
-	// mayCommitUndated is set if the proposal has no time, and its policy can commit it without an attestation.
-	mayCommitUndated bool
 	// isLocal is set once the object stores have failed. The disk may still have the entries.
 	isLocal, isCanceled bool
 	// decidedIndex is set if the log has the decision.
@@ -81,21 +77,7 @@ func (in *Ingress) planRetrySearch(attempt *pb.Attempt, proposalID signing.Diges
 	}
 	return retrySearch{
 		client: getClient(attempt), proposalID: proposalID, query: query, endIndex: index, undatedEndIndex: undatedEndIndex, boundMs: attempt.GetUndecidedAtMs(),
-		mayCommitUndated: attempt.GetUndecidedAtMs() == 0 && in.mayCommitUnattested(attempt),
 	}, nil
-}
-
-// mayCommitUnattested also reports true if the attempt's configuration is not the one in force.
-func (in *Ingress) mayCommitUnattested(attempt *pb.Attempt) bool {
-	log := in.config.Finalized.GetGovernance().Log
-	change, err := genesis.ValidateProposal(attempt.GetSignedProposal().GetProposal())
-	if err != nil || log.Sequence != attempt.GetConfigurationSequence() {
-		return true
-	}
-	domain := log.MatchDomain(change)
-	return domain != nil && !slices.ContainsFunc(domain.Policy.Source.GetObligations(), func(obligation *pb.Obligation) bool {
-		return len(obligation.GetAttestors()) > 0 && domain.Policy.IsApplicable(obligation, change)
-	})
 }
 
 // runRetrySearch runs done, on the loop, once s is complete or has failed. It does not if s is canceled.
@@ -169,11 +151,18 @@ func (in *Ingress) advanceSearch(reader *archive.Reader, s retrySearch) (archive
 }
 
 // checkRetention blocks. It follows a search without a result, and fails if that began among the entries that retention has deleted.
-// A proposal without a time passes only if it cannot commit. Refusing all of those would end the escalation of changes without evidence.
+// So does the search for every proposal without a time, whose retry has the same bytes as its first submission.
 func (in *Ingress) checkRetention(reader *archive.Reader, s retrySearch) error {
 	boundMs, halfWindowMs, firstIndex := s.boundMs, in.config.Log.GetIdempotencyWindowMs()/2, reader.GetFirstRetainedIndex()
-	if firstIndex == 0 || boundMs == 0 && !s.mayCommitUndated ||
-		boundMs >= min(in.config.Finalized.GetTimeMs()-halfWindowMs, reader.GetExpiryTimeMs()+halfWindowMs) {
+	if firstIndex == 0 {
+		return nil
+	}
+	if boundMs == 0 {
+		return fmt.Errorf("%w: it has no time and no attestation, and retention has deleted the entries below index %d; "+
+			"to have the change decided now, set proposed_at_ms (proposed_at in a proposal file) to a time that its retries "+
+			"share, or give idempotency_key the form %sUNIX_MS:SUFFIX", errDeletedDecision, firstIndex, search.TimedKeyPrefix)
+	}
+	if boundMs >= min(in.config.Finalized.GetTimeMs()-halfWindowMs, reader.GetExpiryTimeMs()+halfWindowMs) {
 		return nil
 	}
 	if firstIndex < in.config.Store.GetLogSize() {
@@ -181,7 +170,7 @@ func (in *Ingress) checkRetention(reader *archive.Reader, s retrySearch) error {
 			return err
 		}
 	}
-	return fmt.Errorf("%w: its idempotency key and attestations have no time after %d, and retention has deleted the entries below index %d; "+
+	return fmt.Errorf("%w: its idempotency key, proposed_at_ms and attestations have no time after %d, and retention has deleted the entries below index %d; "+
 		"to have the change decided now, submit it with new evidence or a new timed key", errDeletedDecision, boundMs, firstIndex)
 }
 

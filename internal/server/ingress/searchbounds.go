@@ -17,6 +17,8 @@ func checkRetryBound(log *genesis.Log, attempt *pb.Attempt, nowMs int64) error {
 	errorKind, source := ErrInvalidAttestation, "an attestation has issued_at_ms"
 	if boundMs == search.ParseKeyTimeMs(signed.GetProposal().GetIdempotencyKey()) {
 		source = "the idempotency key has the time"
+	} else if boundMs == signed.GetProposal().GetProposedAtMs() {
+		source = "proposed_at_ms is"
 	}
 	if boundMs <= signed.GetExpiresAtMs() { // The client's clock agrees with boundMs, so ledger time may only lag.
 		errorKind = ErrUnavailable

@@ -43,7 +43,7 @@ func FindAttestedTimeMs(manifest *pb.Manifest) (attestedAtMs int64) {
 
 // ComputeRetryBoundMs returns the retry bound of proposal. attestedAtMs is the result of FindAttestedTimeMs for its manifest.
 func ComputeRetryBoundMs(proposal *pb.Proposal, attestedAtMs int64) int64 {
-	return max(ParseKeyTimeMs(proposal.GetIdempotencyKey()), attestedAtMs)
+	return max(ParseKeyTimeMs(proposal.GetIdempotencyKey()), proposal.GetProposedAtMs(), attestedAtMs)
 }
 
 // IsPostdated reports whether BuildRetryQuery with boundMs would miss a decision at nowMs.

@@ -213,7 +213,9 @@ type Proposal struct {
 	Caller string `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Since version 6, for a client with ROLE_GATEWAY: one of its exclusive claim IDs. Every claim of the proposal's
 	// authorization uses that ID up, whoever the claimant is.
-	ExecutionId   string `protobuf:"bytes,7,opt,name=execution_id,json=executionId,proto3" json:"execution_id,omitempty"`
+	ExecutionId string `protobuf:"bytes,7,opt,name=execution_id,json=executionId,proto3" json:"execution_id,omitempty"`
+	// Since version 6: a time, in Unix ms, that has the effect of the time in a timed idempotency key. 0 stands for none.
+	ProposedAtMs  int64 `protobuf:"varint,8,opt,name=proposed_at_ms,json=proposedAtMs,proto3" json:"proposed_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +297,13 @@ func (x *Proposal) GetExecutionId() string {
 		return x.ExecutionId
 	}
 	return ""
+}
+
+func (x *Proposal) GetProposedAtMs() int64 {
+	if x != nil {
+		return x.ProposedAtMs
+	}
+	return 0
 }
 
 // SignedProposal keeps the expiry outside the proposal, so that a renewed signature keeps the ID.
@@ -705,8 +714,8 @@ type Attempt struct {
 	StageIndex uint32 `protobuf:"varint,6,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
 	// The fingerprint of each item, as bundle.EncodeFingerprints computes it. Checkers verify it, and no entry holds it.
 	ItemFingerprints []byte `protobuf:"bytes,10,opt,name=item_fingerprints,json=itemFingerprints,proto3" json:"item_fingerprints,omitempty"`
-	// Checkers search the log for an earlier decision only from this time on. From version 4 on, they require it to be the later of
-	// the idempotency key's time and the newest attestation's, and the ledger ignores an attempt in which it is postdated.
+	// Checkers search the log for an earlier decision only from this time on. From version 4 on, they require it to be the latest of
+	// the idempotency key's time, proposed_at_ms and the newest attestation's, and the ledger ignores an attempt in which it is postdated.
 	UndecidedAtMs int64 `protobuf:"varint,7,opt,name=undecided_at_ms,json=undecidedAtMs,proto3" json:"undecided_at_ms,omitempty"`
 	// Only in blocks before version 4, in which the client chose and signed undecided_at_ms.
 	UndecidedSignature []byte `protobuf:"bytes,8,opt,name=undecided_signature,json=undecidedSignature,proto3" json:"undecided_signature,omitempty"`
@@ -1117,7 +1126,7 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\x06Change\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\tR\acontent\"\xf4\x01\n" +
+	"\acontent\x18\x03 \x01(\tR\acontent\"\x9a\x02\n" +
 	"\bProposal\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12'\n" +
@@ -1125,7 +1134,8 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\x06change\x18\x04 \x01(\v2\x11.declog.v1.ChangeR\x06change\x12'\n" +
 	"\x0fmanifest_digest\x18\x05 \x01(\fR\x0emanifestDigest\x12\x16\n" +
 	"\x06caller\x18\x06 \x01(\tR\x06caller\x12!\n" +
-	"\fexecution_id\x18\a \x01(\tR\vexecutionId\"\x83\x01\n" +
+	"\fexecution_id\x18\a \x01(\tR\vexecutionId\x12$\n" +
+	"\x0eproposed_at_ms\x18\b \x01(\x03R\fproposedAtMs\"\x83\x01\n" +
 	"\x0eSignedProposal\x12/\n" +
 	"\bproposal\x18\x01 \x01(\v2\x13.declog.v1.ProposalR\bproposal\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
