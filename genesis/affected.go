@@ -31,6 +31,11 @@ func ListKubernetesNames(change *pb.Change) []string {
 	return listNames(change, "kubernetes.affects")
 }
 
+// IsCreation reports whether the member terraform.operations of the change's content has "create", as for a replacement.
+func IsCreation(change *pb.Change) bool {
+	return gjson.Get(change.GetContent(), `terraform.operations.#(=="create")`).Exists()
+}
+
 func listNames(change *pb.Change, path string) (names []string) {
 	list := gjson.Get(change.GetContent(), path)
 	if len(list.Raw) > maxAffectedBytes {

@@ -1,4 +1,4 @@
-# V5-300: An approved creation does not outdate an attestation of the object's absence
+# V5-300: An approved creation did not outdate an attestation of the object's absence
 
 **Found by** a model that fixed [L11](l11-exempt-change-and-evidence.md), by reading the code.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A plan has the ARN of a new object as unknown, and only a table of types can build it from the arguments.
 
-**Fix, in part.** The table has buckets, principals, functions, log groups, tables, repositories, streams, secrets, queues and topics.
+**First fix, in part.** The table has buckets, principals, functions, log groups, tables, repositories, streams, secrets, queues and topics.
 
 **Failed attempt.** The ledger compares fingerprints of exact names, and the only key that every reader has is that of a wildcard. So without a change of the protocol, a wildcard is the one rule that covers all types.
 It was built for each creation whose ARN, or outside AWS whose ID, is unknown and not in the table. It blocked that deletion. It also blocked two harmless changes that pass without it:
@@ -16,8 +16,8 @@ It was built for each creation whose ARN, or outside AWS whose ID, is unknown an
 
 By the rules of the ledger, every claim in the log with a dependency would likewise wait during each such creation, and for one to two execution windows after a failed one. No shipped attestor reports the absence of a cloud object favorably, so the attempt was dropped as worse than the bug.
 
-**Open.** A narrower fix needs a further key on the reader's side, in the evidence summary and so in the protocol: for example the last segment of each dependency, which a creation would write for its name. It still needs a wildcard for a type whose name is not logged. It was not tried.
-The expected failure is `TestCreationOfAnObjectAffectsItsARN`, for an ECS cluster. It replaces a test for a topic, which it keeps as its control.
+**Fix.** In protocol version 6, every approved creation writes one key, and [every dependency reads it unless its attestor states that the object exists](../decisions/stated-existence.md).
+The tests are `TestCreationOutdatesEvidenceThatDoesNotStateExistence` in the ledger and `TestLedgerRecognizesEveryCreation` for the plans.
 
 **A model that tested the Terraform fixes disputed that the protocol must change.** It noted that one row fixes topics, which was added. It also proposed that `attest` adds the last segment of an ARN as a further dependency, and that a creation writes that key to `terraform.affects`.
 That was not tried. It covers only evidence from the new `attest`, and objects of any type and account that share a name would outdate each other's evidence.

@@ -29,6 +29,8 @@ type ExternalConfig struct {
 	Select string `toml:"select,omitempty"`
 	// DependsOn holds templates of Answer.DependsOn.
 	DependsOn []string `toml:"depends_on,omitempty"`
+	// DependenciesExist is that of Answer.
+	DependenciesExist bool `toml:"dependencies_exist,omitempty"`
 }
 
 func (c ExternalConfig) checkKeys() error {
@@ -77,6 +79,7 @@ func (c ExternalConfig) parseResponse(query Query, response []byte) (answer Answ
 		}
 		answer.DependsOn = append(answer.DependsOn, name)
 	}
+	answer.DependenciesExist = c.DependenciesExist
 	return answer, nil
 }
 

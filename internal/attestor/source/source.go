@@ -70,6 +70,8 @@ type Answer struct {
 	RecordsBySource map[string][]jsontext.Value
 	// DependsOn names resources whose change outdates the records, in addition to those that the policy requires.
 	DependsOn []string
+	// DependenciesExist states justification.ExistenceDependency for all dependencies of the records.
+	DependenciesExist bool
 	// Exclusions tells the attestor's operator why the standing approvals in scope gave no record.
 	Exclusions []string
 }
@@ -184,6 +186,9 @@ func (s *Set) AnswerQuery(ctx context.Context, query Query) (joined Answer, err 
 	if err := group.Wait(); err != nil {
 		return Answer{}, err
 	}
+	joined.DependenciesExist = !slices.ContainsFunc(answers, func(answer Answer) bool {
+		return !answer.DependenciesExist && len(answer.Records)+len(answer.DependsOn) > 0
+	})
 	joined.RecordsBySource = map[string][]jsontext.Value{}
 	for index, answer := range answers {
 		if len(answer.Records) > 0 {
@@ -216,7 +221,7 @@ type record = map[string]any
 
 func buildAnswer(members record, dependsOn ...string) (Answer, error) {
 	encoded, err := json.Marshal(members, json.Deterministic(true))
-	return Answer{Records: []jsontext.Value{encoded}, DependsOn: dependsOn}, err
+	return Answer{Records: []jsontext.Value{encoded}, DependsOn: dependsOn, DependenciesExist: true}, err
 }
 
 // Scope selects changes. Each element is a name, or a prefix followed by "*". An absent list selects all.

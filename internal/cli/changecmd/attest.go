@@ -46,6 +46,8 @@ With --depends-on, the gate denies a change that has this evidence once another 
 	flags.StringVar(&attest.Kind, "kind", "", "`KIND` of the evidence item, such as backup or approval")
 	flags.StringVar(&attest.Resource, "resource", "", "`RESOURCE` that the evidence concerns")
 	flags.StringArrayVar(&attest.DependsOn, "depends-on", nil, "`RESOURCE` or RESOURCE#PART whose change outdates the evidence; repeatable, and \"\" for none")
+	flags.BoolVar(&attest.DependenciesExist, "dependencies-exist", false,
+		"the file rests on the absence of no dependency, so the creation of another object does not outdate it")
 	flags.BoolVar(&attest.DescribesResult, "describes-result", false, "the file describes the state after all changes that have it as evidence, so one claim may hold them all")
 	flags.BoolVar(&attest.SingleUse, "single-use", false, "the evidence supports only one execution of a change")
 	flags.TimeVar(&attest.IssuedAt, "issued-at", time.Time{}, []string{time.RFC3339}, "`TIME` of the attestation in RFC 3339 (default now)")

@@ -19,6 +19,11 @@ func init() {
 			ledgerPackage, "TestOverrulingDeniesForeignClaims", "EXECUTION_ID_OVERRULED",
 		},
 		mutant{
+			"an approved creation outdates evidence of absence",
+			[]patch{{"internal/protocol/ledger/writekeys.go", "if f.isCreation {", "if false {"}},
+			ledgerPackage, "TestCreationOutdatesEvidenceThatDoesNotStateExistence", "CONFLICT_UNAPPLIED",
+		},
+		mutant{
 			"an undated proposal is refused after a deletion",
 			[]patch{{"internal/server/ingress/lateretry.go", "if firstIndex == 0 {", "if firstIndex == 0 || boundMs == 0 {"}},
 			simPackage, "TestUndatedProposalIsRefusedAfterADeletion", "as undecided after a deletion",

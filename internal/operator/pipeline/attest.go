@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -25,6 +26,8 @@ type Attestation struct {
 	// DependsOn and DescribesResult get their defaults only if DependsOn is nil.
 	DependsOn       []string
 	DescribesResult bool
+	// DependenciesExist adds justification.ExistenceDependency to DependsOn.
+	DependenciesExist bool
 	// SingleUse is also set if the previous attestation has it.
 	SingleUse bool
 }
@@ -55,6 +58,7 @@ func (a *Attestation) AttestFile(log *genesis.Log, path string) (*client.Attesta
 		Attestor: a.Attestor, Resource: a.Resource, IssuedAtMs: a.IssuedAt.UnixMilli(), DependsOn: a.DependsOn, DescribesResult: a.DescribesResult, SingleUse: a.SingleUse,
 	}
 	justification.AddRequiredDependencies(unsigned, log.Configuration.GetPolicies(), a.Kind, content)
+	domains.StateExistence(unsigned, a.Kind, content, a.DependenciesExist)
 	a.DependsOn, item.Attestation = unsigned.GetDependsOn(), bundle.SignAttestation(log.ID, key, a.Kind, content, unsigned)
 	if _, err := bundle.New([]bundle.Item{item}); err != nil {
 		return nil, err

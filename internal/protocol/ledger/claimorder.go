@@ -46,7 +46,11 @@ func findCycle(footprints []storedFootprint, r *rules.Rules) (readerIndex, write
 	if r.NormalizesNames {
 		footprints = slices.Clone(footprints)
 		for offset := range footprints {
-			footprints[offset].addAnyResourceRead()
+			f := &footprints[offset]
+			read, readsCreations := f.findCreationRead()
+			if f.addAnyResourceRead(); readsCreations && r.IsVersion6 {
+				f.dependencies = append(slices.Clip(f.dependencies), read)
+			}
 		}
 	}
 	// readerCounts covers the changes that are not yet ordered.

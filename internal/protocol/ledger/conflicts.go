@@ -147,6 +147,7 @@ func (l *Ledger) addFootprint(f footprint, decided *pb.Entry, parameters *pb.Par
 	if l.getRules().NormalizesNames {
 		f.affectedNames = append(f.affectedNames, genesis.ListKubernetesNames(decided.GetDecision().GetSignedProposal().GetProposal().GetChange())...)
 	}
+	f.addCreationFacts(decided.GetDecision().GetSignedProposal().GetProposal().GetChange(), l.getRules().IsVersion6)
 	if !l.getRules().KeepsLatestDates {
 		for offset := range f.dependencies {
 			f.dependencies[offset].newestAtMs = 0
@@ -215,6 +216,12 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 		}
 		if readAtMs, isFound := f.findOldestRead(); isFound {
 			if denial, blockingIndex := l.validateRead(anyResourceKey, readAtMs, ownWrites[anyResourceKey]); denial != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {
+				return &pb.ClaimRecord{Denial: denial, DeniedIndex: f.entryIndex, BlockingIndex: blockingIndex}
+			}
+		}
+		if read, isFound := f.findCreationRead(); isFound && l.getRules().IsVersion6 {
+			denial, blockingIndex := l.validateRead(creationKey, read.attestedAtMs, ownWrites[creationKey])
+			if denial != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {
 				return &pb.ClaimRecord{Denial: denial, DeniedIndex: f.entryIndex, BlockingIndex: blockingIndex}
 			}
 		}

@@ -42,6 +42,8 @@ type footprint struct {
 	escalationEnd uint64
 	// executionKey is that of Proposal.execution_id, or zero.
 	executionKey conflictKey
+	// isCreation is set if the change writes creationKey.
+	isCreation bool
 	// dependencies has distinct keys.
 	dependencies []dependency
 }
@@ -55,6 +57,8 @@ type dependency struct {
 	newestAtMs int64
 	// isWritten is set for the change itself, and for a part of its resource that it writes.
 	isWritten bool
+	// isExisting is set if all of those attestations state that their dependencies exist.
+	isExisting bool
 	// resultDigest is set if all of those attestations are of one item, which describes a result.
 	resultDigest []byte
 }
@@ -115,11 +119,14 @@ func (f *footprint) addEvidence(entry *pb.Entry, maxTimeMs int64, writesParts fu
 		if item.isSingleUse {
 			f.addDependencies(f.changeKey[:], dependency{attestedAtMs: item.issuedAtMs, isWritten: true})
 		}
-		f.addDependencies(item.dependencies, dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest})
-		f.addDependencies(item.parts, dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest, isWritten: writesParts == nil || writesParts(item)})
+		read := dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest, isExisting: item.statesExistence()}
+		part := read
+		part.isWritten = writesParts == nil || writesParts(item)
+		f.addDependencies(item.dependencies, read)
+		f.addDependencies(item.parts, part)
 		if len(item.parts) > 0 {
 			key := f.computeAllPartsKey()
-			f.addDependencies(key[:], dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest})
+			f.addDependencies(key[:], read)
 		}
 	}
 	for offset := range f.dependencies {
@@ -159,6 +166,7 @@ func (f *footprint) addDependencies(keys []byte, added dependency) {
 			existing.newestAtMs = max(existing.newestAtMs, existing.attestedAtMs, added.attestedAtMs)
 		}
 		existing.attestedAtMs, existing.isWritten = min(existing.attestedAtMs, added.attestedAtMs), existing.isWritten || added.isWritten
+		existing.isExisting = existing.isExisting && added.isExisting
 		// Otherwise each of two changes could add the other's item to its evidence, although neither item describes both.
 		if !bytes.Equal(existing.resultDigest, added.resultDigest) {
 			existing.resultDigest = nil
@@ -228,6 +236,9 @@ const (
 	dependencyHasNewestTime
 	// executionKeyFlag stands for executionKey, which is among the values.
 	executionKeyFlag
+	dependencyIsExisting
+	// creationFlag stands for isCreation. No dependency has either of its bits.
+	creationFlag = affectedNameFlag | sourceFlag
 )
 
 // maxSharedTimes is the number of a footprint's distinct times that its shape can refer to. Further ones are repeated.
@@ -275,6 +286,9 @@ func (c *evidenceCodec) encodeEvidence(f *footprint) {
 		c.shape = append(append(c.shape, sourceFlag), sources.readBytes(crc32.Size)...)
 		c.appendTime(f.attestedAtMs - int64(sources.readUnsigned()))
 	}
+	if f.isCreation {
+		c.shape = append(c.shape, creationFlag)
+	}
 	if f.executionKey != (conflictKey{}) {
 		c.shape, c.values = append(c.shape, executionKeyFlag), append(c.values, f.executionKey[:]...)
 	}
@@ -286,6 +300,9 @@ func (c *evidenceCodec) encodeEvidence(f *footprint) {
 		c.shape = append(c.shape, 0)
 		if c.appendTime(d.attestedAtMs); d.isWritten {
 			c.shape[flagsOffset] |= dependencyIsWritten
+		}
+		if d.isExisting {
+			c.shape[flagsOffset] |= dependencyIsExisting
 		}
 		if d.newestAtMs != 0 {
 			c.appendTime(d.newestAtMs)
@@ -312,12 +329,15 @@ func (f *footprint) decodeEvidence(shape, values recordReader) {
 		case sourceFlag:
 			f.sources = append(slices.Grow(f.sources, len(c.shape)), c.shape.readBytes(crc32.Size)...)
 			f.sources = binary.AppendUvarint(f.sources, uint64(f.attestedAtMs-c.readTime()))
+		case creationFlag:
+			f.isCreation = true
 		case executionKeyFlag:
 			f.executionKey = conflictKey(c.values.readBytes(len(f.executionKey)))
 		case affectedNameFlag:
 			f.affectedNames = append(f.affectedNames, string(c.shape.readDelimited()))
 		default:
 			d := dependency{key: f.changeKey, attestedAtMs: c.readTime(), isWritten: flags&dependencyIsWritten != 0}
+			d.isExisting = flags&dependencyIsExisting != 0
 			if flags&dependencyHasNewestTime != 0 {
 				d.newestAtMs = c.readTime()
 			}

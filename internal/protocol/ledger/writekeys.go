@@ -35,6 +35,9 @@ func (f *footprint) listWrites(r *rules.Rules) iter.Seq[conflictKey] {
 	if hasWildcard {
 		keys = append(keys, anyResourceKey)
 	}
+	if f.isCreation {
+		keys = append(keys, creationKey)
+	}
 	slices.SortFunc(keys, func(a, b conflictKey) int { return bytes.Compare(a[:], b[:]) })
 	return slices.Values(slices.Compact(keys))
 }

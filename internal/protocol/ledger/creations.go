@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// A plan does not know the identifier of an object that it creates, so the change cannot write that name.
+//
+// Invariant since version 6: every approved Terraform creation writes creationKey, and every dependency reads it unless
+// its attestation has justification.ExistenceDependency. No creation can outdate a fact about an object that exists.
+
+var (
+	// creationKey is not the fingerprint of any name, so a proposer cannot write it by its choice of a resource.
+	creationKey = func() conflictKey {
+		digest := signing.Hash("creation-key")
+		return conflictKey(digest[:])
+	}()
+	existenceFingerprint = bundle.ComputeFingerprint([]byte(justification.ExistenceDependency))
+)
+
+func (item *itemSummary) statesExistence() bool {
+	for key := range slices.Chunk(item.dependencies, len(existenceFingerprint)) {
+		if slices.Equal(key, existenceFingerprint[:]) {
+			return true
+		}
+	}
+	return false
+}
+
+// addCreationFacts follows addEvidence. Before version 6, the statement of existence is a dependency like any other.
+func (f *footprint) addCreationFacts(change *pb.Change, isVersion6 bool) {
+	if isVersion6 {
+		f.isCreation = f.escalationEnd != 0 && genesis.IsCreation(change)
+		f.dependencies = slices.DeleteFunc(f.dependencies, func(d dependency) bool { return d.key == existenceFingerprint })
+		return
+	}
+	for offset := range f.dependencies {
+		f.dependencies[offset].isExisting = false
+	}
+}
+
+// findCreationRead returns the read of creationKey, with the time of the oldest dependency whose object may be absent.
+// It has a resultDigest if all of those dependencies share one.
+func (f *footprint) findCreationRead() (read dependency, isFound bool) {
+	for _, d := range f.dependencies {
+		switch {
+		case d.isExisting || d.key == f.changeKey || d.key == standingFingerprint:
+		case !isFound:
+			read = dependency{key: creationKey, attestedAtMs: min(d.attestedAtMs, f.decidedAtMs), resultDigest: d.resultDigest}
+			isFound = true
+		default:
+			if read.attestedAtMs = min(read.attestedAtMs, d.attestedAtMs); !slices.Equal(read.resultDigest, d.resultDigest) {
+				read.resultDigest = nil
+			}
+		}
+	}
+	return read, isFound
+}
