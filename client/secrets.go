@@ -33,7 +33,9 @@ func (r Request) scanWithLimit(ctx context.Context, maxWorkBytes int64, workerCo
 	if r.Bundle != nil {
 		evidence = r.Bundle.GetEvidence()
 	}
-	proposal := &pb.Proposal{IdempotencyKey: r.IdempotencyKey, Caller: r.Caller, ExecutionId: r.ExecutionID, Change: r.Change}
+	proposal := &pb.Proposal{
+		IdempotencyKey: r.IdempotencyKey, Caller: r.Caller, ExecutionId: r.ExecutionID, Change: r.Change,
+	}
 	return secrets.NewScanner(ctx, maxWorkBytes, workerCount).ScanProposal(proposal, evidence)
 }
 

@@ -28,15 +28,16 @@ const maxUnaskedUploadBytes = 1 << 20
 // Request is a change with its evidence.
 type Request struct {
 	// IdempotencyKey defaults to a digest of the other fields, so that repeating a request
-	// returns the first decision. Use BuildTimedKey if Bundle has no recent attestation: validators then need not search the archive.
+	// returns the first decision. Use BuildTimedKey if Bundle has no recent attestation: validators then
+	// need not search the archive.
 	IdempotencyKey string
 	// Caller is the identity for which a client with the gateway role proposes. The entry records it, and it is throttled separately.
 	Caller string
 	// ExecutionID is an exclusive claim ID of a client with the gateway role. Any claim of the request's authorization
 	// uses it up, so other executors cannot apply a second request that has it.
 	ExecutionID string
-	// ProposedAt, unless zero, has the effect of the time in BuildTimedKey, for any IdempotencyKey. A retry needs the same
-	// value. Once retention has deleted an entry, a request needs one of the two, or an attestation.
+	// ProposedAt, unless zero, has the effect of the time in BuildTimedKey, for any IdempotencyKey. A retry needs the
+	// same value. Once retention has deleted an entry, a request needs one of the two, or an attestation.
 	ProposedAt time.Time
 	Change     *pb.Change
 	Bundle     *bundle.Bundle

@@ -31,7 +31,8 @@ func ListKubernetesNames(change *pb.Change) []string {
 	return listNames(change, "kubernetes.affects")
 }
 
-// IsCreation reports whether the member terraform.operations of the change's content has "create", as for a replacement.
+// IsCreation reports whether the member terraform.operations of the change's content has "create".
+// That includes a replacement.
 func IsCreation(change *pb.Change) bool {
 	return gjson.Get(change.GetContent(), `terraform.operations.#(=="create")`).Exists()
 }

@@ -14,11 +14,13 @@ func TestLedgerRecognizesEveryCreation(t *testing.T) {
 		if !genesis.IsCreation(change.Change) {
 			t.Errorf("the content %s is not that of a creation", change.GetContent())
 		}
-		if affects := getDescription(change, "affects"); resourceType == "aws_sns_topic" && !strings.Contains(affects, ":alerts") {
+		affects := getDescription(change, "affects")
+		if resourceType == "aws_sns_topic" && !strings.Contains(affects, ":alerts") {
 			t.Errorf("the creation of a topic affects only %s", affects)
 		}
 	}
-	if change := mapLastChange(formatUpdate("aws_ecs_cluster", `"name":"a"`, `"name":"b"`)); genesis.IsCreation(change.Change) {
+	change := mapLastChange(formatUpdate("aws_ecs_cluster", `"name":"a"`, `"name":"b"`))
+	if genesis.IsCreation(change.Change) {
 		t.Errorf("the content %s is that of a creation", change.GetContent())
 	}
 }

@@ -111,7 +111,8 @@ func OpenWorkspace(directory string, plan *Plan) (*Workspace, error) {
 	}
 	return &Workspace{
 		Directory: directory, PlanID: plan.computeID(key), Changes: collectChanges(mappers...), ExemptResources: plan.ListExemptResources(), Exemptions: plan.Exemptions,
-		ReferenceTime: plan.ReferenceTime, digestKey: key, references: listReferences(mappers...), moves: plan.listMoves(),
+		ReferenceTime: plan.ReferenceTime,
+		digestKey:     key, references: listReferences(mappers...), moves: plan.listMoves(),
 	}, nil
 }
 

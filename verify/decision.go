@@ -95,10 +95,12 @@ func (d *Decision) CheckProposal(proposal *pb.Proposal) error {
 		return fmt.Errorf("decision is for caller %q, expected %q", decided.GetCaller(), proposal.GetCaller())
 	}
 	if proposal.GetExecutionId() != decided.GetExecutionId() {
-		return fmt.Errorf("decision has execution_id %q, expected %q", decided.GetExecutionId(), proposal.GetExecutionId())
+		return fmt.Errorf("decision has execution_id %q, expected %q",
+			decided.GetExecutionId(), proposal.GetExecutionId())
 	}
 	if proposal.GetProposedAtMs() != decided.GetProposedAtMs() {
-		return fmt.Errorf("decision has proposed_at_ms %d, expected %d", decided.GetProposedAtMs(), proposal.GetProposedAtMs())
+		return fmt.Errorf("decision has proposed_at_ms %d, expected %d",
+			decided.GetProposedAtMs(), proposal.GetProposedAtMs())
 	}
 	if !proto.Equal(proposal, decided) {
 		return fmt.Errorf("decision is about another proposal: client %q with idempotency key %q, expected %q with %q",

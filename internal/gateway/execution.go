@@ -81,8 +81,9 @@ func (p *pipeline) readState(ctx context.Context, answer *verify.Decision) (clai
 		}
 		return claimState{answer: answer, last: &verify.Decision{Index: record.GetBlockingIndex(), Entry: &pb.Entry{Claim: &pb.ClaimRecord{Claim: deleted}}}, isDeleted: true}, nil
 	}
-	if err == nil && record.GetDenial() == pb.ClaimDenial_CLAIM_DENIAL_KEY_CLOSED && last.Outcome == pb.Outcome_OUTCOME_CLAIMED {
-		return claimState{answer: answer, last: last, isForeign: true}, nil // The gateway's own grant leaves the ID open.
+	isClosed := record.GetDenial() == pb.ClaimDenial_CLAIM_DENIAL_KEY_CLOSED // The gateway's own grant leaves it open.
+	if err == nil && isClosed && last.Outcome == pb.Outcome_OUTCOME_CLAIMED {
+		return claimState{answer: answer, last: last, isForeign: true}, nil
 	}
 	if err == nil && last.GetClaim().GetClaimId() != record.GetClaim().GetClaimId() {
 		err = errors.New("it has another claim ID with the same fingerprint; use another idempotency key")
@@ -148,7 +149,8 @@ func (e *exchange) examineOpenGrant(ctx context.Context, grant *verify.Decision)
 
 // isGrantWithClaimID takes a claim's accepted entry, or nil. The grant of another executor has another claim ID.
 func isGrantWithClaimID(entry *verify.Decision, claimID string) bool {
-	return entry != nil && entry.GetClaim().GetKind() == pb.ClaimKind_CLAIM_KIND_ACQUIRE && entry.GetClaim().GetClaimId() == claimID
+	return entry != nil && entry.GetClaim().GetKind() == pb.ClaimKind_CLAIM_KIND_ACQUIRE &&
+		entry.GetClaim().GetClaimId() == claimID
 }
 
 // checkExecution returns an error unless the request may claim its call. Its entry then has the denial of authorization, which may be nil.

@@ -378,3 +378,18 @@ func BenchmarkStandingApproval(b *testing.B) {
 		}
 	})
 }
+
+// V5-300.
+func TestItemStatesExistenceOnlyIfAllOfItsSourcesDo(t *testing.T) {
+	const stated, dependency = "dependencies_exist = true\n", "depends_on = ['directory/bob']\n"
+	for sources, expected := range map[string][]string{
+		identityCommand + dependency + stated:                   {"directory/bob", "#exists"},
+		identityCommand + dependency:                            {"directory/bob"},
+		identityCommand + stated + identityCommand + dependency: {"directory/bob"},
+	} {
+		items := startServer(t, sources+standingApproval).requireUnmet(grant, "").ListItems()
+		if actual := items[1].Attestation.GetDependsOn(); !slices.Equal(actual, expected) {
+			t.Errorf("depends_on is %q, expected %q, for the sources\n%s", actual, expected, sources)
+		}
+	}
+}

@@ -424,7 +424,8 @@ func (s *simulation) runUntilFirstDeletion() {
 
 // submitUnattested returns the first validator's answer to unmatchedChange without evidence.
 func (s *simulation) submitUnattested(key string, proposedAtMs int64) (answer error) {
-	source := &workload.Case{Change: unmatchedChange, Bundle: require.Value(bundle.New(nil)), Expected: pb.Outcome_OUTCOME_ESCALATED}
+	source := &workload.Case{Change: unmatchedChange, Bundle: require.Value(bundle.New(nil))}
+	source.Expected = pb.Outcome_OUTCOME_ESCALATED
 	r := &request{simulation: s, source: source, proposal: buildProposal(source, key)}
 	r.proposal.ProposedAtMs = proposedAtMs
 	r.proposalID = signing.HashProposal(r.proposal)
@@ -461,7 +462,8 @@ func TestUnattestedEscalationIsNotDecidedAgainAfterRetention(t *testing.T) {
 			{"negative", "proposed_at_ms is -1", -1},
 			{"postdated", "after ledger time", nowMs + 24*time.Hour.Milliseconds()},
 		} {
-			if err := s.submitUnattested(test.key, test.proposedAtMs); err == nil || !strings.Contains(err.Error(), test.expected) {
+			err := s.submitUnattested(test.key, test.proposedAtMs)
+			if err == nil || !strings.Contains(err.Error(), test.expected) {
 				s.failf("key %q: error is %v, expected %q", test.key, err, test.expected)
 			}
 		}

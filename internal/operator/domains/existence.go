@@ -39,7 +39,8 @@ func listShippedDependencies(resource, kind string, content []byte) []string {
 	required, policy := &pb.Attestation{Resource: resource}, &pb.Policy{}
 	for _, obligation := range listShippedObligations() {
 		policy.Obligations = append(policy.Obligations, &pb.Obligation{
-			ItemKind: obligation.GetItemKind(), DependsOn: obligation.GetDependsOn(), Attestors: []string{required.GetAttestor()},
+			ItemKind: obligation.GetItemKind(), DependsOn: obligation.GetDependsOn(),
+			Attestors: []string{required.GetAttestor()},
 		})
 	}
 	justification.AddRequiredDependencies(required, []*pb.Policy{policy}, kind, content)

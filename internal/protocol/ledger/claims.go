@@ -162,7 +162,8 @@ func (l *Ledger) acquireClaim(claim *pb.Claim, timeMs int64) *pb.ClaimRecord {
 		return record
 	}
 	footprints := l.conflicts.footprints.listFootprints(claim.GetEntryIndexes()...)
-	if denial := cmp.Or(l.denyExecutionIDs(claim, footprints, isRetry), l.validateClaim(claim, footprints)); denial != nil {
+	denial := cmp.Or(l.denyExecutionIDs(claim, footprints, isRetry), l.validateClaim(claim, footprints))
+	if denial != nil {
 		denial.Claim = claim
 		return denial
 	}

@@ -52,10 +52,11 @@ func (f *footprint) findCreationRead() (read dependency, isFound bool) {
 		switch {
 		case d.isExisting || d.key == f.changeKey || d.key == standingFingerprint:
 		case !isFound:
-			read = dependency{key: creationKey, attestedAtMs: min(d.attestedAtMs, f.decidedAtMs), resultDigest: d.resultDigest}
-			isFound = true
+			read, isFound = dependency{key: creationKey, resultDigest: d.resultDigest}, true
+			read.attestedAtMs = min(d.attestedAtMs, f.decidedAtMs)
 		default:
-			if read.attestedAtMs = min(read.attestedAtMs, d.attestedAtMs); !slices.Equal(read.resultDigest, d.resultDigest) {
+			read.attestedAtMs = min(read.attestedAtMs, d.attestedAtMs)
+			if !slices.Equal(read.resultDigest, d.resultDigest) {
 				read.resultDigest = nil
 			}
 		}

@@ -64,7 +64,8 @@ func (l *Ledger) denyExecutionIDs(claim *pb.Claim, footprints []storedFootprint,
 func (l *Ledger) consumeExecutionIDs(claim *pb.Claim, footprints []storedFootprint) {
 	for offset := range footprints {
 		if f := &footprints[offset]; f.isForeignClaim(claim) {
-			record := keyRecord{key: f.executionKey, value: int64(l.frontier.End()) + 1, indexBits: computeIndexBits(f.entryIndex)}
+			record := keyRecord{key: f.executionKey, value: int64(l.frontier.End()) + 1}
+			record.indexBits = computeIndexBits(f.entryIndex)
 			l.setExecutionRecord(record, maxExecutionKeys)
 		}
 	}

@@ -119,7 +119,8 @@ func (f *footprint) addEvidence(entry *pb.Entry, maxTimeMs int64, writesParts fu
 		if item.isSingleUse {
 			f.addDependencies(f.changeKey[:], dependency{attestedAtMs: item.issuedAtMs, isWritten: true})
 		}
-		read := dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest, isExisting: item.statesExistence()}
+		read := dependency{attestedAtMs: item.issuedAtMs, resultDigest: item.resultDigest}
+		read.isExisting = item.statesExistence()
 		part := read
 		part.isWritten = writesParts == nil || writesParts(item)
 		f.addDependencies(item.dependencies, read)

@@ -158,9 +158,10 @@ func (in *Ingress) checkRetention(reader *archive.Reader, s retrySearch) error {
 		return nil
 	}
 	if boundMs == 0 {
-		return fmt.Errorf("%w: it has no time and no attestation, and retention has deleted the entries below index %d; "+
-			"to have the change decided now, set proposed_at_ms (proposed_at in a proposal file) to a time that its retries "+
-			"share, or give idempotency_key the form %sUNIX_MS:SUFFIX", errDeletedDecision, firstIndex, search.TimedKeyPrefix)
+		return fmt.Errorf("%w: it has no time and no attestation, and retention has deleted the entries below "+
+			"index %d; to have the change decided now, set proposed_at_ms (proposed_at in a proposal file) to a time "+
+			"that its retries share, or give idempotency_key the form %sUNIX_MS:SUFFIX",
+			errDeletedDecision, firstIndex, search.TimedKeyPrefix)
 	}
 	if boundMs >= min(in.config.Finalized.GetTimeMs()-halfWindowMs, reader.GetExpiryTimeMs()+halfWindowMs) {
 		return nil
@@ -170,7 +171,8 @@ func (in *Ingress) checkRetention(reader *archive.Reader, s retrySearch) error {
 			return err
 		}
 	}
-	return fmt.Errorf("%w: its idempotency key, proposed_at_ms and attestations have no time after %d, and retention has deleted the entries below index %d; "+
+	return fmt.Errorf("%w: its idempotency key, proposed_at_ms and attestations have no time after %d, "+
+		"and retention has deleted the entries below index %d; "+
 		"to have the change decided now, submit it with new evidence or a new timed key", errDeletedDecision, boundMs, firstIndex)
 }
 
