@@ -13,10 +13,6 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// ExistenceDependency, in depends_on, states that the item's other dependencies exist, and that the item rests on the
-// absence of nothing in them. Without it, every approved Terraform creation outdates an item that has a dependency.
-const ExistenceDependency = "#exists"
-
 var templateSyntax = regexp.MustCompile(`^([^{}]|\{\w+\})+$`)
 
 func validateDependencies(obligation *pb.Obligation) error {

@@ -12,7 +12,6 @@ import (
 	"github.com/pilgrim-cloud/declog/attestor"
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/attestor/source"
-	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -43,7 +42,7 @@ func (s *service) signRecords(logID signing.Digest, obligations []*pb.Obligation
 		Attestor: s.name, Resource: query.Change.GetResource(), IssuedAtMs: query.Time.UnixMilli(), DependsOn: slices.Compact(answer.DependsOn), SingleUse: isApproval,
 	}
 	justification.AddRequiredDependencies(attestation, []*pb.Policy{{Obligations: obligations}}, query.Kind, content)
-	domains.StateExistence(attestation, query.Kind, content, answer.DependenciesExist)
+	justification.StateExistence(attestation, query.Kind, content, answer.DependenciesExist)
 	if attestation.GetSingleUse() {
 		approvedAt, err := findApprovalTime(datingRecords, query.Time)
 		if err != nil {

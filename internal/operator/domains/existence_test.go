@@ -29,10 +29,31 @@ func TestOnlyStatedOrShippedDependenciesExist(t *testing.T) {
 			expected = append(expected, justification.ExistenceDependency)
 		}
 		for range 2 {
-			domains.StateExistence(attestation, test.kind, []byte(content), test.isStated)
+			justification.StateExistence(attestation, test.kind, []byte(content), test.isStated)
 		}
 		if !slices.Equal(attestation.GetDependsOn(), expected) {
 			t.Errorf("kind %s has depends_on %q, expected %q", test.kind, attestation.GetDependsOn(), expected)
 		}
+	}
+}
+
+func TestEachDependencyOfAShippedPolicyExists(t *testing.T) {
+	content := []byte(`{"resource":"bucket/a","location":"vault/eu","role":"role/reader","path":"prod/shop/a"}`)
+	statedCount := 0
+	for _, policy := range domains.ListShippedPolicies() {
+		for _, obligation := range policy.GetObligations() {
+			if len(obligation.GetDependsOn()) == 0 {
+				continue
+			}
+			attestation := &pb.Attestation{Attestor: obligation.GetAttestors()[0], Resource: "bucket/a"}
+			justification.AddRequiredDependencies(attestation, []*pb.Policy{policy}, obligation.GetItemKind(), content)
+			justification.StateExistence(attestation, obligation.GetItemKind(), content, false)
+			if statedCount++; !slices.Contains(attestation.GetDependsOn(), justification.ExistenceDependency) {
+				t.Errorf("kind %s has depends_on %q", obligation.GetItemKind(), attestation.GetDependsOn())
+			}
+		}
+	}
+	if statedCount == 0 {
+		t.Error("no shipped obligation has depends_on")
 	}
 }

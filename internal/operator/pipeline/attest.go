@@ -11,7 +11,6 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -58,7 +57,7 @@ func (a *Attestation) AttestFile(log *genesis.Log, path string) (*client.Attesta
 		Attestor: a.Attestor, Resource: a.Resource, IssuedAtMs: a.IssuedAt.UnixMilli(), DependsOn: a.DependsOn, DescribesResult: a.DescribesResult, SingleUse: a.SingleUse,
 	}
 	justification.AddRequiredDependencies(unsigned, log.Configuration.GetPolicies(), a.Kind, content)
-	domains.StateExistence(unsigned, a.Kind, content, a.DependenciesExist)
+	justification.StateExistence(unsigned, a.Kind, content, a.DependenciesExist)
 	a.DependsOn, item.Attestation = unsigned.GetDependsOn(), bundle.SignAttestation(log.ID, key, a.Kind, content, unsigned)
 	if _, err := bundle.New([]bundle.Item{item}); err != nil {
 		return nil, err
