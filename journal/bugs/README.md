@@ -147,7 +147,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-47](v5-47-reserved-resource-name.md) | Closed | a change of the resource `#any resource` blocked unrelated claims |
 | [V5-48](v5-48-second-failure.md) | Closed | a second failure was not recorded |
 | [V5-49](v5-49-retry-after-retention.md) | Closed | a retry committed again once retention had deleted its decision |
-| [V5-490](v5-490-undated-proposal-decided-twice.md) | Open | an undated proposal is decided again after retention |
+| [V5-490](v5-490-undated-proposal-decided-twice.md) | Closed | an undated proposal was decided again after retention |
 | [V5-50](v5-50-http2-reset-repeats-call.md) | Closed | After an HTTP/2 reset, one claimed call reached the upstream system three times |
 | [V5-51](v5-51-mcp-403-repeats-call.md) | Closed | After a 403 that followed the execution, one MCP call ran seven times |
 | [V5-52](v5-52-volume-update-destroys-data.md) | Closed | An unguarded update of a volume destroyed data under a legal hold |
@@ -311,7 +311,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-262](v5-262-grant-evades-bucket-restriction.md) | Closed | A grant evaded the restriction of a bucket's name |
 | [V5-263](v5-263-forbidden-change-in-other-notation.md) | Closed | A forbidden change could be approved in another notation |
 | [V5-264](v5-264-metadata-beside-rule-change.md) | Closed | A rule's change hid that of its tags from a restriction |
-| [V5-300](v5-300-creation-lacks-its-arn.md) | Open | An approved creation does not outdate an attestation of the object's absence |
+| [V5-300](v5-300-creation-lacks-its-arn.md) | Closed | An approved creation did not outdate an attestation of the object's absence |
 | [V5-301](v5-301-selector-drops-mark.md) | Closed | A name that a secret selects was logged |
 | [V5-302](v5-302-instance-destroys-held-volume.md) | Closed | The deletion of an instance destroyed a volume under a legal hold |
 | [V5-303](v5-303-interrupt-overrules-withdrawal.md) | Closed | After an interrupt, `apply` wrote a withdrawn change |
@@ -356,7 +356,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-403](v5-403-throttled-cancellation.md) | Closed | A throttled cancellation let its write run |
 | [V5-404](v5-404-retracted-denial.md) | Open | a change escalates after its denier has approved it |
 | [V5-405](v5-405-new-gateway-needs-archive.md) | Open | a gateway that starts can need the archive |
-| [V5-491](v5-491-retry-leaves-second-commit.md) | Open | a gateway's late retry leaves a commit that another executor can claim |
+| [V5-491](v5-491-retry-leaves-second-commit.md) | Closed | a gateway's late retry left a commit that another executor could claim |
 | [V5-470](v5-470-suspended-gate.md) | Closed | a gate passed on an old answer after a suspension of its machine |
 | [V5-471](v5-471-hold-ends-with-namespace.md) | Closed | a forced finalization ended the hold on a namespace's claims |
 | [V5-472](v5-472-denied-call-after-eviction.md) | Closed | a call that operators had denied was forwarded after a failed retry |

@@ -20,7 +20,7 @@ On a log that had been idle, the oldest retained entry is much later than the la
 ## Proposals without a time
 
 A proposal with neither a timed key nor an attestation has the bound 0. Its new submission and its retry are the same bytes, and a log with and without the deleted entry is in the same state.
-From the first deletion on, it is refused unless its change has no domain or needs an attestation. Those two cannot commit, so a second decision authorizes nothing without a new approval. That remainder is [V5-490](v5-490-undated-proposal-decided-twice.md).
+From the first deletion on, it is refused unless its change has no domain or needs an attestation. Those two cannot commit, so a second decision authorizes nothing without a new approval. That remainder was [V5-490](v5-490-undated-proposal-decided-twice.md), whose fix refuses them too.
 
 Rejected designs:
 
@@ -29,7 +29,7 @@ Rejected designs:
 
 ## Test
 
-`TestRetryWhoseDecisionRetentionHasDeletedIsRefused`, for the ingress and a checker, with a retained bound as the twin. `TestUndatedProposalThatCanCommitIsRefusedAfterADeletion` and `TestOldEvidenceIsAdmittedAfterAnIdlePeriod`. The script is `retention/retry-after-retention-commits-twice`.
+`TestRetryWhoseDecisionRetentionHasDeletedIsRefused`, for the ingress and a checker, with a retained bound as the twin. `TestUndatedProposalIsRefusedAfterADeletion` and `TestOldEvidenceIsAdmittedAfterAnIdlePeriod`. The script is `retention/retry-after-retention-commits-twice`.
 
 ## Cost
 
