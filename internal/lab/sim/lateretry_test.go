@@ -29,6 +29,7 @@ func TestRetryAfterTheIdempotencyWindowGetsTheFirstDecision(t *testing.T) {
 		stopLoad := s.startSteadyLoad(archiveLoadInterval)
 		s.runUntilEvicted(s.nodes)
 		stopLoad()
+		s.requests[0].runUntilKeyIsEvicted() // Otherwise the ingress would answer without a search.
 		admitter, result := s.nodes[0].process.replica.GetIngress(), errors.New("the retry has no answer")
 		message := s.requests[0].buildMessage()
 		admitter.Submit(require.Value(admitter.Prepare(message)), ingress.Waiter{OnDone: func(index uint64, err error) {
