@@ -33,7 +33,9 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Verdicts leave one round before finality](decisions/irrevocable-blocks.md)
 - [One signature for a ballot and a block vote](decisions/shared-signatures.md)
 - [Sending blocks](decisions/block-dissemination.md)
+- [Relays for the leader's blocks](decisions/relays.md)
 - [Leaders that are slow but reach no timeout](decisions/slow-leaders.md)
+- [A leader on a slow host](decisions/leader-handover.md)
 - [Changes of the term that cost the same with any backlog](decisions/term-changes.md)
 - [Lost disks, unreadable archives and full windows](decisions/lost-disks.md)
 - [The safety file replaces the local watermark](decisions/safety-file.md)
@@ -52,6 +54,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Statement groups and full certificates](decisions/statement-groups.md)
 - [The ledger's state in a long run, and its cost per decision](decisions/ledger-state-and-rollback.md)
 - [Late retries and answers of absence](decisions/late-retries.md) (largely [replaced](decisions/retry-bound.md))
+- [The time of a proposal](decisions/proposal-time.md)
 - [The bound of a retry's search](decisions/retry-bound.md)
 - [Wrong dates, old data and backups](decisions/old-dates-and-backups.md)
 - [When a validator may call its judge](decisions/judging-after-admission.md)
@@ -89,7 +92,9 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 
 - [Claims](decisions/claims.md)
 - [A claim validates its evidence](decisions/claim-validation.md)
+- [Execution IDs in proposals](decisions/execution-ids.md)
 - [Facts that the validation of claims missed](decisions/facts-that-validation-missed.md)
+- [Attestors state that their dependencies exist](decisions/stated-existence.md)
 - [Omitted evidence, and outcomes that tell the truth](decisions/omitted-evidence.md)
 - [Variants of the changes that the log knows to be harmful](decisions/variants-of-known-harm.md)
 - [Revision 4 of the shipped policies](decisions/policies-revision-4.md)
