@@ -1,7 +1,8 @@
 # Faults on real processes with protocol version 6
 
 An independent check of the new data plane, by a model that wrote none of its code. No run showed a lost or forked entry, a wrong commit,
-a failed verification or a vote without its text. One wrong answer was found and fixed (V6-31). The [last section](#not-checked) lists the gaps.
+a failed verification or a vote without its text. One wrong answer was found and fixed (V6-31).
+A [handover can stop commits](#a-handover-during-a-partial-partition) until a partial partition heals. The [last section](#not-checked) lists the gaps.
 
 ## Method
 
@@ -19,8 +20,8 @@ The disk was briefly full during run 6. Sixteen seeds were drawn before the firs
 | Promise | Runs | Result |
 |---|---|---|
 | No lost or forked entry, and no wrong commit | All with `chaos` or `audit` | No violation |
-| Commits resume within 10 s after a heal | 1, 2, 4, 7, 11, 15 | At most 4.4 s, and 6.6 s in the overloaded run 2 |
-| Every vote has a text that another validator serves | 3 to 7, 9, 11, 13, 16, 17 | All were read and matched, mostly with `t` validators stopped |
+| Commits resume within 10 s after a heal | 1, 2, 4, 7, 11, 15, 18, 21 | At most 5.2 s, and 6.6 s in the overloaded run 2. **Run 18 is inconclusive** after ten empty disks |
+| Every vote has a text that another validator serves | 3 to 7, 9, 11, 13, 16 to 19, 21 | All were read and matched, mostly with `t` validators stopped |
 | That holds after eviction, a restart, the loss of every disk in turn, and the author's departure | 4, 7, 9, 17 | The same |
 | No evidence, text or ciphertext after a redaction | 6 | None was served. None of 8,683 served ballots with inline texts had its ciphertexts |
 | A paused validator serves no revoked key | 6, 8, 14 | None was served. A cut-off one served entries, as P12 documents |
@@ -52,6 +53,17 @@ The disk was briefly full during run 6. Sixteen seeds were drawn before the firs
 | 15 | bbac2f31, 100303496 | 16, 40/s | A liar with five behaviors against rationales; killed and paused leaders, a replacement, kill of all | Passed. 4.4 s from the restart of all to a commit |
 | 16 | bbac2f31, 416002645 | 8, 100/s | `uneven-judges` for 200 s | All valid proposals committed; p50 3.0 to 3.2 s in each interval of 40 s. 1,442 texts |
 | 17 | bbac2f31, 988005840 | 8, 60/s | Three replacements in 17 s. Then the departed validators and two others are paused | 99.97% committed. `declog rationale`, which asks the author first, read all 5,171 texts of 676 entries, 497 of them by departed authors |
+| 18 | c8fb9d25, 631054904 | 32, 20/s | As run 4, with ten voters and ten empty disks | `chaos` passed. 5.2 s from the restart of all to a commit. **No commit in the 8 s between the return of the empty disks and the next fault**; three of those validators logged the end of their recovery after 8 to 10 s. In the star, 43 decisions for 351 submissions. 1,760 texts |
+| 19 | c8fb9d25, 416002645 | 8, 30/s | As run 10, after the fix | All 2,323 texts are marked as durable |
+| 20 | c8fb9d25 and 0.5, 631054904 | 32, 20/s | Ten empty disks alone, twice with each build in turn, as a control for run 18 | The log resumed growing 4 to 7 s after the restart with version 6, and 7 to 10 s with 0.5. The longest gap, which includes the deletion and 2 s of downtime, was 9.6 and 9.0 s against 8.1 and 8.0 s |
+| 21 | c8fb9d25, 545488712 | 4, 70/s | As run 4, with one voter and one empty disk | Passed. At most 0.8 s after a heal. **No commit for the last 7.8 s of the star.** 2,711 texts |
+
+## A handover during a partial partition
+
+In run 21, the leader of the star logged `resigning, because this host loses more time than most`, with a lost share of 0.127. Commits stopped at that moment.
+No validator entered the next term until the heal, 7.7 s later, presumably because no other one could reach a quorum. Commits resumed 0.3 s after the heal.
+That breaks no promise, since a partition may delay commits. But the leader had kept committing, so the handover turned a slow cluster into a stopped one.
+It was seen once, and has no test. A leader could resign only if its successor reaches a quorum, or resume if no term follows.
 
 ## Faulty leaders
 
@@ -68,7 +80,8 @@ Run 11 shared the CPUs during the last two rows. In the first three, both builds
 
 ## Not checked
 
-- More than 16 validators, so neither batches that span several blocks nor relays. A rate above 150/s.
+- More than 32 validators, and so batches that span several blocks. A rate above 150/s.
+- Relays. Only runs 18 and 20 could have used them, and neither recorded whether it did.
 - A loss of unsynced writes. SIGKILL drops none.
 - The ingress's trust in a client's scan for secrets, and receipts of a second history.
 - The known stalls of the README. The kills of all validators here are far smaller than that of L25.
