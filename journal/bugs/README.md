@@ -15,7 +15,6 @@
 | [V6-9](v6-9-search-results-outdated.md) | Closed | open search results missed later events; also U2 and U3 |
 | [V6-18](v6-18-readers-in-every-generator.md) | Closed | `bench` started its readers and followers in every generator |
 | [V6-19](v6-19-follow-omits-escalations.md) | Closed | `escalations list --follow` never printed the escalations that its first list omitted |
-| [V6-20](v6-20-deleted-spare-segment.md) | Closed | a deleted spare segment stopped the replica |
 | [V6-30](v6-30-deleted-spare-segment.md) | Closed | the deletion of the spare segment failed a sync |
 | [V6-31](v6-31-read-only-awaits-dispersal.md) | Closed | a read-only validator reported durable texts as not yet durable |
 | [V6-50](v6-50-stage-awaits-unasked-validators.md) | Closed | a stage waited for validators that nobody had asked |

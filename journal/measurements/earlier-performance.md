@@ -183,3 +183,46 @@ The CLI's times include the start of its process. The Go client keeps its connec
 | | 100,000 entries | 697 / 840 | 327 / 348 | 889 / 917 |
 | `search` | 10 entries | 75 / 92 | 3.2 / 4.9 | 1.3 / 1.7 |
 | | 100,000 entries | 251 / 282 | 179 / 192 | 130 / 151 |
+
+## Release 0.4 beside release 0.3
+
+The figures are for 64 validators under the [reference load](../../docs/reference/benchmarks.md), with simulated judges, default settings, and every certificate verified.
+Each validator has a VM of 4 cores, and a software tunnel with a round trip of 2 ms connects them. Eight VMs of 8 cores share this command:
+
+```text
+declog bench --config C --rate R --duration 10s --timeout 3s
+```
+
+The hosts are shared, and their speeds differ by up to a factor of 2, so only the ratios between releases carry over to other hardware.
+Release 0.3 was given the same rationales as 0.4. Release 0.4 calls no judge for the 2.5% of the proposals that miss an obligation, and gives them shorter rationales.
+Simulated judges start as early as agents with `independent_calls = true`. By default, agents start two rounds later.
+These runs precede two waits of release 0.5: a verdict now waits for [finality](../bugs/l26-uncounted-draw.md), and a vote for [its rationale](../bugs/p1-vote-precedes-its-rationale.md). Those pages have their cost.
+
+The releases ran alternately, three times, with a new log each time. A run with more than 1% of timeouts does not count.
+
+| Offered | Release | p50, ms | p99, ms | Valid proposals without a commit in 3 s | Decided per second | CPU-ms per decision |
+|---|---|---|---|---|---|---|
+| 2,000/s | 0.3 | 300, 337, 339 | 640, 664, 687 | Below 0.1% | All | 34, 34, 34 |
+| | 0.4 | 185, 227, 206 | 539, 477, 576 | Below 0.1% | All | 40, 38, 40 |
+| 4,000/s | 0.3 | 576, 549, 504 | Timeout | 30%, 19%, 13% | 2,503, 2,817, 3,314 | 31, 29, 27 |
+| | 0.4 | 614, 772, 868 | Timeout | 5%, 9%, 12% | 3,004, 3,004, 2,860 | 34, 34, 35 |
+| 8,000/s | 0.3 | Timeout | Timeout | 59%, 55%, 54% | 2,731, 2,875, 2,927 | 31, 30, 29 |
+| | 0.4 | Timeout | Timeout | 81%, 78%, 73% | **1,291, 1,483, 1,736** | 48, 47, 44 |
+
+**At over twice its capacity, release 0.4 decided only half as many proposals within 3 s as release 0.3** ([P14](../../docs/reference/performance.md#known-delays)). At 2,000/s, both send about 530 KB per decision.
+
+Across three regions 80 ms apart, two runs at 2,000/s had a p50 of 611 and 592 ms and a p99 of 1,031 and 789 ms, without a timeout.
+They used faster VMs and an earlier admission window. The [journal](separate-machines-final-0.4.md) has the commits and all other runs.
+
+### Faults of release 0.4
+
+Each row is one run of `--table ROW` at 2,000/s, for 30 to 60 s. The validators emulate the faults.
+
+| Row | Longest gap; the target is 2 s | Valid commits; the target is 99% | Growth of the p99 after 5 s; the target is 2 |
+|---|---|---|---|
+| `zone-lost`: one of four zones with the leader, and five liars | 576 ms | **98.7%** | 1.4 times |
+| `zone-erased`: the zone returns with empty disks | 251 ms | 99.9% | 1.7 times; 1.2 at its return |
+| `zone-lost-of-three` | 787 ms | **92.8%** | **Timeout** |
+| `provider-hang` for 20 s, with a timeout of 40 s | 2.2 s after the recovery; the target is 10 s | **67%** | **Timeout** |
+
+The other rows of the fault table were last run [before release 0.3](#faults).

@@ -69,3 +69,67 @@ The code also had a cheaper ledger, the wider stage, relays, and a leader that a
   They lowered the leader's traffic from about 155 to 60 MB/s.
 - **The wait for spare votes did not pay.** We guessed that a quarter of a round would save a whole one. It always took its full 5 ms, and lowered the mean from 5.76 to 5.53 blocks.
 - **A slow leader costs more than any option gains**, and it confounds these single runs. So the next step was its handover.
+
+## Fourth set: commit 50095715 beside the limit
+
+This code had the leader's handover, the earlier wait for stragglers again, and relays only while they measure faster. The hosts lost 4% of their CPU time on average, and some lacked AVX-512.
+[Performance](../../docs/reference/performance.md#the-main-job) has every run. The limit is the prototype with `--omitted-work`, in three alternating runs.
+
+**A decision takes about 10 rounds of 20 ms, and the limit is 9 rounds of 11.6 ms. The count of rounds is solved. Their length is not, and half of a round passes between the leader and its followers.**
+
+| Medians at 2,000/s | Version 6 | Limit | Ratio | Target | Release 0.5, one run |
+|---|---|---|---|---|---|
+| p50, ms | 213 | 103 | **2.1** | 1.5 | 527 |
+| p99, ms | 390 | 144 | **2.7** | 2 | 867 |
+| p99 beside the prototype with bursts, one run | 390 | 184 | 2.1 | | |
+| Round, ms | 20.6 | 11.6 | 1.8 | | 23.9 |
+| Validators' CPU-ms per decision | 45 | 39 | 1.2 | | 47 |
+| Client's CPU-ms per proposal | **5.0** | 1.4 | | 4.5 | 6.6 |
+| KB sent per decision | 618 | 888 | 0.7 | | 570 |
+
+### Phases
+
+From the first run. The last three columns rank the machines by their mean. All values are in ms, and the first two columns are upper bounds of histogram buckets.
+
+| Phase | Typical | Slowest 1% | Half of the machines | 90% | Last |
+|---|---|---|---|---|---|
+| The ingress validates and codes | 1.2 | 23 | 2.0 | 7.1 | 30 |
+| It waits for its next ballot | 6.7 | 32 | 8.2 | 10 | 16 |
+| From the ingress until a quorum has stored the evidence | 108 | 215 | 109 | 116 | 138 |
+| **From the ingress until the receipt** | **215** | **362** | 199 | 213 | 230 |
+| One round | 23 | 45 | | | |
+| Within it: until the ballot of one of the first recipients | 16 | 32 | | | |
+| Until a quorum's ballots | 19 | 38 | | | |
+| A voter verifies the certificate and finalizes | 1.0 | 5.7 | 1.1 | 1.7 | 2.7 |
+| A voter executes the parent, during its sync | 1.7 | 11 | 1.9 | 3.3 | 6.0 |
+| A voter's whole vote | 2.4 | 45 | 2.7 | 8.2 | 36 |
+| The leader executes ahead | 9.5 | 27 | | | |
+
+Of the decisions, 3% took four blocks, 44% five, 49% six and 4% more.
+
+### What the machines did
+
+| Share of the time | Mean | Half | 90% | Last | Leader |
+|---|---|---|---|---|---|
+| Computing, in the validator | 35% | 35% | 41% | 50% | 46% |
+| Sending, in the tunnel and other processes | 15% | 15% | 18% | 26% | 26% |
+| Waiting for the disk | 2% | 2% | 3% | 3% | 2% |
+| Waiting for a CPU that a neighbour holds | 5% | 1% | 15% | 43% | 4% |
+| Idle, waiting for the next block or message | 43% | 46% | 52% | 55% | 21% |
+| The single loop is busy | 33% | 31% | 47% | 66% | 62% |
+
+### Why the last were last
+
+- **Slower machines.** The five slowest voters lost 25% to 43% of their CPU time. Few decisions needed them.
+- **Bursts.** Proposals in bursts of 100 or more had a p50 of 293 ms and a p99 of 425 ms, and single ones 199 and 311 ms.
+
+### What stands in the way
+
+- **The leader's turnaround.** A timely ballot arrived 15.0 ms after the proposal on average. The voter accounts for about 4 ms and the round trip for 2.
+  The other 9 ms are not divided yet. They hold the leader's 63 sends of 131 MB/s through the tunnel, the follower's decoding, and the wait of the ballots for a leader's loop that is 62% busy and also handles evidence.
+  The prototype orders on a goroutine and connections of its own, which version 6 still lacks.
+- **The execution ahead moves time and does not remove it.** Without it, one run had a p50 of 194 ms, a p99 of 361 ms and a round of 20.0 ms. Its quorum came after 14.8 ms instead of 17.1 to 18.6, and the proposal 4.8 ms after the certificate instead of 1.5.
+  So the second execution appears to compete with the leader's sends. The third set showed no gain either. Unless alternating runs find one, the second ledger should go.
+- **The handover did not help on these hosts.** In the second run, two leaders resigned in turn, and that run was the slowest. No run had a leader that stayed slow, so its gain on separate machines is not shown.
+- **At 4,000/s,** a round took 44 ms, a voter's execution 8.3 ms and its finalization 4.3 ms, while 28% of the CPU time was idle. That is one run on good hosts. The earlier sets did not hold that rate.
+- **Slow judges** no longer leave proposals undecided in 45 s, but the p99 beyond their time was 7.2 s, with rounds of 35 ms, 57 CPU-ms and 1.9 GB. One generator lagged by 2.5 s.
