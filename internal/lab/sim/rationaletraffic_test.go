@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -12,6 +14,7 @@ import (
 
 func TestSlowRoundsCauseNoFurtherCopiesOfRationales(t *testing.T) {
 	const byzantineCount = 2
+	var repetitionErr error
 	runWithoutHeal(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 16, byzantineCount: byzantineCount})
 		s.runFor(time.Second)
@@ -21,8 +24,10 @@ func TestSlowRoundsCauseNoFurtherCopiesOfRationales(t *testing.T) {
 			nil,
 		)
 		firstHeight, copyCount, shardCount, batchCount := len(s.checker.finalizedIDs), 0, 0, 0
+		roots := map[string]bool{}
 		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
 			if push := message.GetRationale().GetPush(); len(push.GetPacked()) > 0 {
+				roots[string(push.GetEncoding().GetShardRoot())] = true
 				copyCount++
 			} else if push != nil {
 				shardCount++
@@ -54,5 +59,9 @@ func TestSlowRoundsCauseNoFurtherCopiesOfRationales(t *testing.T) {
 		if slices.ContainsFunc(s.listSignedTexts(s.checker.entries[1:]...), signedText.isInline) {
 			s.failf("a text is inline, expected all in batches")
 		}
+		if expected := 2 * byzantineCount * len(roots); copyCount != expected {
+			repetitionErr = fmt.Errorf("%d roots took %d copies, expected %d", len(roots), copyCount, expected)
+		}
 	})
+	knownbug.ExpectFailure(t, "V6-101", repetitionErr, "roots took")
 }
