@@ -68,7 +68,9 @@ type JudgeQueue struct {
 	concealedCount int
 	concurrency    concurrencyLimit
 	callDuration   time.Duration
-	pausedUntil    time.Duration
+	// startTimeSum covers the calls that hold a slot. It may wrap around.
+	startTimeSum time.Duration
+	pausedUntil  time.Duration
 	// saturatedTime is the time from lastStartedAt to the last Tick if all slots were in use then, and otherwise 0.
 	lastStartedAt, saturatedTime time.Duration
 }
@@ -90,6 +92,7 @@ func (q *JudgeQueue) setState(call *Call, state callState) {
 	if call.IsConcealed {
 		q.concealedCount += countSlots(state) - countSlots(call.state)
 	}
+	q.startTimeSum += time.Duration(countSlots(state)-countSlots(call.state)) * call.startedAt
 	call.state = state
 }
 
@@ -113,9 +116,9 @@ func (q *JudgeQueue) canStartCall(now time.Duration) bool {
 }
 
 func (q *JudgeQueue) startCall(call *Call, now time.Duration) {
+	call.startedAt, q.round = now, max(q.round, call.round)
 	q.setState(call, callRunning)
 	q.concurrency.recordStart(call)
-	call.startedAt, q.round = now, max(q.round, call.round)
 	q.lastStartedAt, q.saturatedTime = now, 0
 	call.Start()
 }
@@ -235,3 +238,10 @@ func (q *JudgeQueue) CountFreeSlots() int {
 
 // GetCallDuration returns the moving average of the duration of a successful call, or 0.
 func (q *JudgeQueue) GetCallDuration() time.Duration { return q.callDuration }
+
+// GetJudgeTime returns GetCallDuration or, if that is longer, the mean age of the calls that hold a slot.
+// It therefore shows a slow judge before its first answer.
+func (q *JudgeQueue) GetJudgeTime(now time.Duration) time.Duration {
+	count := time.Duration(q.countUsedSlots())
+	return max(q.callDuration, (count*now-q.startTimeSum)/max(count, 1))
+}

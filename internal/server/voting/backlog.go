@@ -8,8 +8,8 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/load"
 )
 
-// GetJudgeTime returns the mean duration of a call of the judge.
-func (v *Voter) GetJudgeTime() time.Duration { return v.judgeQueue.GetCallDuration() }
+// GetJudgeTime is load.JudgeQueue.GetJudgeTime.
+func (v *Voter) GetJudgeTime() time.Duration { return v.judgeQueue.GetJudgeTime(v.config.GetElapsed()) }
 
 // TakeMissingEvidence counts only available attempts, because a faulty ingress can order others whose bundles do not exist.
 func (v *Voter) TakeMissingEvidence() (missing load.MissingEvidence) {
