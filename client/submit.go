@@ -243,6 +243,9 @@ func (s *submission) discardSignature() {
 
 func (s *submission) send(ctx context.Context, target *endpoint, inFlight []*sentRequest) (*verify.Decision, error) {
 	decision, err := s.sendIfNeeded(ctx, target, inFlight)
+	if connect.CodeOf(err) == connect.CodeResourceExhausted {
+		rpc.ReportRefusal(ctx)
+	}
 	switch {
 	case err == nil || errors.Is(err, ErrPending):
 		s.recordStorage()

@@ -25,7 +25,7 @@ type benchFlags struct {
 	validatorCount, clientCount      int
 	configPath, shapeName, tracePath string
 	recordPath, profilePrefix        string
-	mergedPaths                      []string
+	mergedPaths, externalFaults      []string
 	window                           bench.Window
 	selection                        scenarioFlags
 	generators                       generatorFlags
@@ -44,6 +44,7 @@ func NewBenchCommand(app *console.Application) *cobra.Command {
 			if err := flags.resolve(); err != nil {
 				return console.NewUsageError("%v", err)
 			}
+			flags.applyScenarioDefaults(command.Flags().Changed)
 			if len(flags.rows) > 0 && !command.Flags().Changed("duration") {
 				flags.options.Duration = 0
 			}
@@ -71,6 +72,8 @@ func NewBenchCommand(app *console.Application) *cobra.Command {
 	set.StringVar(&flags.recordPath, "record", "", "write every result to `FILE`, for --merge")
 	set.StringVar(&flags.profilePrefix, "pprof", "", "write the load generator's profiles to `PREFIX`.cpu and PREFIX.allocs")
 	set.StringSliceVar(&flags.mergedPaths, "merge", nil, "send nothing, and report on these `FILES` of --record")
+	set.StringSliceVar(&flags.externalFaults, "faults", nil,
+		"with --merge, the faults that no step applied, as `NAME=START[-END]`, where END is the return of a lost quorum; times are offsets such as 90s, or Unix times")
 	set.DurationVar(&flags.window.From, "from", 0, "report only on the proposals from this time of the run")
 	set.DurationVar(&flags.window.To, "to", 0, "report only on the proposals before this time of the run")
 	set.StringSliceVar(&flags.rowNames, "table", nil, "run these `ROWS` of the fault table, or all, and compare them with their targets")
@@ -102,6 +105,8 @@ func (f *benchFlags) resolve() (err error) {
 		return fmt.Errorf("--rate %v for --duration %v sends no proposal", f.options.Rate, f.options.Duration)
 	case f.options.HasController && f.options.GeneratorCount < 2:
 		return errors.New("--controller needs at least 2 --generators")
+	case len(f.externalFaults) > 0 && len(f.mergedPaths) == 0:
+		return errors.New("--faults needs --merge")
 	case f.window.From < 0 || f.window.To != 0 && f.window.To <= f.window.From:
 		return fmt.Errorf("--from is %v and --to is %v, expected an ascending range", f.window.From, f.window.To)
 	}
@@ -123,10 +128,24 @@ func (f *benchFlags) resolve() (err error) {
 	return err
 }
 
+// applyScenarioDefaults takes the gates, followers and readers from the scenario, unless their flags are set.
+func (f *benchFlags) applyScenarioDefaults(isSet func(flagName string) bool) {
+	mix := f.options.Scenario.Load
+	if !isSet("gates") {
+		f.options.HasGates = mix.HasGates
+	}
+	if !isSet("followers") {
+		f.options.FollowerCount = mix.FollowerCount
+	}
+	if !isSet("readers") {
+		f.options.ReaderCount = mix.ReaderCount
+	}
+}
+
 // collectReports reads the files of --merge, or else runs the load. After an error it returns the reports of the completed rows.
 func collectReports(ctx context.Context, app *console.Application, flags *benchFlags) (reports []*bench.Report, err error) {
 	if len(flags.mergedPaths) > 0 {
-		return bench.MergeRecords(flags.mergedPaths, flags.window)
+		return bench.MergeRecords(flags.mergedPaths, flags.window, flags.externalFaults...)
 	}
 	var records []*bench.Record
 	runOnce := func(ctx context.Context, options bench.Options) error {

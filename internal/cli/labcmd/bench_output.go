@@ -76,7 +76,15 @@ func printBenchReport(app *console.Application, report *bench.Report) error {
 		fmt.Fprintf(table, "  %s\tp50 %.1f ms, p99 %.1f ms; %d proposals, %d in the slowest 1%%\n", class.Class, class.P50Ms, class.P99Ms, class.Count, class.SlowCount)
 	}
 	fmt.Fprintf(table, "quiet clients\tp99 %.1f ms\ngenerator's own lag\tp99 %.1f ms\n", report.QuietP99Ms, report.GeneratorLagP99Ms)
+	if busiest := report.BusiestClient; busiest.Share > 0 {
+		fmt.Fprintf(table, "busiest client\t%.0f%% of the load, %.2f%% committed, p99 %.1f ms, without judge time %.1f ms\n",
+			100*busiest.Share, 100*busiest.CommittedFraction, busiest.P99Ms, busiest.OverheadP99Ms)
+	}
 	fmt.Fprintf(table, "valid committed\t%.2f%%\n", 100*report.ValidCommittedFraction)
+	if overload := report.Overload; overload.RefusedCount > 0 {
+		fmt.Fprintf(table, "overload\t%.0f decisions/s within 2 s; %d refused after p50 %.1f ms, p99 %.1f ms; %d without either in 2 s\n",
+			overload.PromptPerSecond, overload.RefusedCount, overload.RefusalP50Ms, overload.RefusalP99Ms, overload.UnansweredCount)
+	}
 	fmt.Fprintf(table, "harmful committed\t%d of %d (plain two-thirds counting: %d)\n",
 		report.HarmfulCommitted, report.HarmfulSubmitted, report.PlainQuorumHarmful)
 	fmt.Fprintf(table, "longest commit gap\t%.0f ms, %d leader changes\n", report.MaxCommitGapMs, report.LeaderChanges)
@@ -86,6 +94,17 @@ func printBenchReport(app *console.Application, report *bench.Report) error {
 	if report.FaultP99Ms > 0 {
 		fmt.Fprintf(table, "fault\tp99 %.1f ms (before it %.1f ms), goodput %s, normal again after %s\n",
 			report.FaultP99Ms, report.BaselineP99Ms, formatOptionalNumber("%.2f", report.Goodput), formatOptionalNumber("%.0f ms", report.NormalAfterMs))
+	}
+	if len(report.Faults) > 0 {
+		fmt.Fprintf(table, "committed within 10 s\t%.2f%%, leaving out the time without a quorum and the 10 s after it\n", 100*report.TimelyFraction)
+	}
+	for _, fault := range report.Faults {
+		fmt.Fprintf(table, "  %s\tat %.0f s, no quorum for %.0f s, p99 below 1 s after %s; p99 %.0f ms in the first 20 s, then %.0f ms\n",
+			console.EscapeText(fault.Name), fault.StartSeconds, fault.NoQuorumSeconds,
+			formatOptionalNumber("%.0f ms", fault.RecoveredAfterMs), fault.P99Ms, fault.LaterP99Ms)
+	}
+	if report.ScenarioError != "" {
+		fmt.Fprintf(table, "scenario error\t%s\n", console.EscapeText(report.ScenarioError))
 	}
 	fmt.Fprintf(table, "errors\t%d verification failures, %d retries, %d overload errors, %d hedges\n",
 		report.VerificationFailures, report.Retries, report.OverloadErrors, report.Hedges)
@@ -101,8 +120,8 @@ func printBenchReport(app *console.Application, report *bench.Report) error {
 		fmt.Fprintf(table, "first claim error\t%s\n", console.EscapeText(report.FirstClaimError))
 	}
 	if report.FollowedEntries+report.RandomReads+report.ReadErrors > 0 {
-		fmt.Fprintf(table, "reads\t%d entries followed, %d random reads at p99 %.1f ms, %d errors\n",
-			report.FollowedEntries, report.RandomReads, report.ReadP99Ms, report.ReadErrors)
+		fmt.Fprintf(table, "reads\t%d entries followed at a p99 age of %.0f ms, %d random reads at p99 %.1f ms, %d errors\n",
+			report.FollowedEntries, report.FollowerLagP99Ms, report.RandomReads, report.ReadP99Ms, report.ReadErrors)
 	}
 	for _, step := range report.Steps {
 		fmt.Fprintf(table, "%s\t%d times, mean %.1f ms, p99 %.1f ms\n", console.EscapeText(step.Name), step.Count, step.MeanMs, step.P99Ms)

@@ -32,6 +32,8 @@ type Arrival struct {
 	groupSize int
 	// isQuiet marks a single proposal of a client in the less active half or, in a scenario with a flood, of any that does not flood.
 	isQuiet bool
+	// isBusiest marks the proposals of the client with the highest rate.
+	isBusiest bool
 	// floodEnd is the offset at which the caller of a flood's proposal cancels it. It is 0 for other proposals.
 	floodEnd time.Duration
 }
@@ -102,6 +104,7 @@ func GenerateArrivals(load Load, log *genesis.Log, keys *devnet.LoadKeys) (iter.
 				arrival := Arrival{
 					Offset: group.offset, Client: keys.Clients[group.clientRank], process: process, retries: drawRetries(random),
 					groupSize: group.size, isQuiet: group.size == 1 && group.clientRank >= minQuietRank, floodEnd: group.floodEnd,
+					isBusiest: group.clientRank == 0,
 				}
 				arrival.Build = func() (Proposal, error) {
 					generated, items, err := generator.GenerateItems(caseIndex, options)

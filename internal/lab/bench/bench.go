@@ -86,7 +86,9 @@ func Run(ctx context.Context, options Options) (*Record, error) {
 	r.results.start = cmp.Or(options.StartTime, time.Now().Add(buildLeadTime))
 	getUsage := measureProcess()
 	err = r.applyLoad(ctx, steps)
-	record.Usage = getUsage()
+	if record.Usage = getUsage(); steps != nil {
+		record.Faults = steps.ListFaults()
+	}
 	stopReads()
 	stopMonitor()
 	if err != nil {
@@ -95,6 +97,7 @@ func Run(ctx context.Context, options Options) (*Record, error) {
 
 	record.Timeline, record.HasLyingServer = options.buildTimeline(), options.Scenario.HasBehavior(adversary.LyingServer)
 	record.Seed, record.GeneratorIndex, record.GeneratorCount = options.Seed, options.GeneratorIndex, max(options.GeneratorCount, 1)
+	record.StartTime, record.ReadEntries = r.results.start, r.reads.entries
 	record.LogGrowth = monitor.lastLogSize - monitor.firstLogSize
 	monitor.fillReport(report)
 	r.reads.fillReport(report)
@@ -121,9 +124,10 @@ func (r *run) prepareScenario(ctx context.Context) (*scenario.Runner, error) {
 	return steps, r.handleScenarioError(err)
 }
 
-// handleScenarioError lets a row of the table continue, with the error in its report, because the other generators continue too.
+// handleScenarioError lets a row of the table or one of several generators continue, with the error in its report,
+// because the other generators continue too.
 func (r *run) handleScenarioError(err error) error {
-	if err == nil || r.rowLength == 0 {
+	if err == nil || r.rowLength == 0 && r.GeneratorCount <= 1 {
 		return err
 	}
 	report := &r.results.record.Totals
@@ -170,10 +174,11 @@ func (r *run) submitProposal(ctx context.Context, arrival Arrival, proposal Prop
 	defer cancel()
 	result := sample{
 		Scheduled: arrival.Offset, Lag: time.Since(r.results.start) - arrival.Offset, Expected: proposal.Expected,
-		IsQuiet: arrival.isQuiet, IsFlood: arrival.isFlood(),
+		IsQuiet: arrival.isQuiet, IsFlood: arrival.isFlood(), IsBusiest: arrival.isBusiest,
 		GroupSize: arrival.groupSize, BundleBytes: proposal.Bundle.GetSize(), IsShortLived: arrival.process != nil,
 	}
 	submitContext, getUploadTime := measureUpload(submitContext, r.results.start.Add(arrival.Offset))
+	submitContext, getRefusalDelay := measureRefusal(submitContext, r.results.start.Add(arrival.Offset))
 	var once sync.Once
 	var first *verify.Decision
 	var isClaiming atomic.Bool
@@ -183,7 +188,7 @@ func (r *run) submitProposal(ctx context.Context, arrival Arrival, proposal Prop
 		}
 		decision, err := sender.Submit(submitContext, proposal.Request)
 		once.Do(func() {
-			first, result.Upload = decision, getUploadTime()
+			first, result.Upload, result.Refusal = decision, getUploadTime(), getRefusalDelay()
 			r.results.addResult(result, decision, err, func() time.Duration { return r.judgeTimer.measure(proposal, decision) })
 		})
 		if err != nil {

@@ -29,6 +29,8 @@ type claimSample struct {
 	Result                    claimResult
 	// IsSecond is set if another claim ID already held the commit.
 	IsSecond bool
+	// Entry is the grant.
+	Entry entryReference
 }
 
 // ClaimReport is the result of the gates of a run.
@@ -56,7 +58,10 @@ func (r *run) claimCommit(ctx context.Context, sender *client.Client, decision *
 	s.Start = time.Since(r.results.start)
 	claimContext, cancel := r.limitContext(ctx, s.Start+r.Timeout)
 	defer cancel()
-	_, err := sender.ClaimChanges(claimContext, verify.GateOptions{AllowSimulation: true}, decision)
+	granted, err := sender.ClaimChanges(claimContext, verify.GateOptions{AllowSimulation: true}, decision)
+	if err == nil {
+		s.Entry = newEntryReference(granted)
+	}
 	s.Latency, s.Result = time.Since(r.results.start)-s.Start, classifyClaimError(err)
 	if index := r.results.addClaim(s, err); index%secondClaimInterval == 0 && err == nil && !s.IsSecond {
 		r.claimCommit(ctx, sender, decision, claimSample{Scheduled: s.Scheduled, IsSecond: true})

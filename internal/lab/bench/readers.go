@@ -10,10 +10,15 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/clock"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// randomReadInterval is the time between two reads of one random reader.
-const randomReadInterval = time.Second
+const (
+	// randomReadInterval is the time between two reads of one random reader.
+	randomReadInterval = time.Second
+	// The followers record the age and the identity of each followerSampleInterval-th entry.
+	followerSampleInterval = 251
+)
 
 // readLoad follows the log and fetches random receipts while the submissions run.
 type readLoad struct {
@@ -21,8 +26,9 @@ type readLoad struct {
 	logSize                   atomic.Uint64
 	followedCount, errorCount atomic.Uint64
 
-	mutex     sync.Mutex
-	latencies []time.Duration
+	mutex                   sync.Mutex
+	latencies, followerLags []time.Duration
+	entries                 []entryReference
 }
 
 // listOwnReaders returns this generator's share of the indexes below count. A controller has none.
@@ -67,10 +73,10 @@ func (l *readLoad) start(ctx context.Context, options Options) (stop func()) {
 }
 
 func (l *readLoad) followLog(ctx context.Context, reader *client.Client) {
-	for _, err := range reader.FollowLog(ctx, l.logSize.Load()) {
-		if err == nil {
-			l.followedCount.Add(1)
-		} else if ctx.Err() == nil {
+	for decision, err := range reader.FollowLog(ctx, l.logSize.Load()) {
+		if err == nil && l.followedCount.Add(1)%followerSampleInterval == 0 {
+			l.recordRead(&l.followerLags, time.UnixMilli(decision.Entry.GetLedgerTimeMs()), decision)
+		} else if err != nil && ctx.Err() == nil {
 			l.errorCount.Add(1)
 		}
 	}
@@ -84,10 +90,8 @@ func (l *readLoad) readRandomEntries(ctx context.Context, reader *client.Client)
 			continue
 		}
 		index := firstIndex + rand.N(logSize-firstIndex)
-		if _, err := reader.GetByIndex(ctx, index); err == nil {
-			l.mutex.Lock()
-			l.latencies = append(l.latencies, time.Since(scheduled))
-			l.mutex.Unlock()
+		if decision, err := reader.GetByIndex(ctx, index); err == nil {
+			l.recordRead(&l.latencies, scheduled, decision)
 			continue
 		} else if errors.Is(err, client.ErrNotFound) {
 			firstIndex = reader.SurveyValidators(ctx).GetFirstRetainedIndex()
@@ -98,7 +102,15 @@ func (l *readLoad) readRandomEntries(ctx context.Context, reader *client.Client)
 	}
 }
 
+// recordRead appends the time since startTime to durations.
+func (l *readLoad) recordRead(durations *[]time.Duration, startTime time.Time, decision *verify.Decision) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	*durations, l.entries = append(*durations, time.Since(startTime)), append(l.entries, newEntryReference(decision))
+}
+
 func (l *readLoad) fillReport(report *Report) {
+	report.FollowerLagP99Ms = getPercentileMs(l.followerLags, 99)
 	report.FollowedEntries, report.ReadErrors = l.followedCount.Load(), l.errorCount.Load()
 	report.RandomReads, report.ReadP99Ms = uint64(len(l.latencies)), getPercentileMs(l.latencies, 99)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/durable"
+	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -24,6 +25,10 @@ type Record struct {
 	GeneratorIndex, GeneratorCount int
 	Samples                        []sample
 	Claims                         []claimSample
+	// ReadEntries holds the answers to the random reads, and a sample of the followers' entries.
+	ReadEntries []entryReference
+	StartTime   time.Time
+	Faults      []scenario.Fault
 	// LogGrowth is the number of entries by which the costs in Totals are divided.
 	LogGrowth uint64
 	// Totals holds the fields of the report that no sample determines.
@@ -38,6 +43,9 @@ type Record struct {
 type sample struct {
 	// Lag is the generator's own delay of the send, which Latency includes.
 	Scheduled, Lag, Upload, Latency, JudgeTime time.Duration
+	// Refusal is the delay of the first refusal because of the load, or 0.
+	Refusal time.Duration
+	Entry   entryReference
 	// Outcome is unspecified if the submission failed.
 	Expected, Outcome                          pb.Outcome
 	EscalationReason                           pb.EscalationReason
@@ -46,7 +54,10 @@ type sample struct {
 	GroupSize    int
 	BundleBytes  uint64
 	IsShortLived bool
+	IsBusiest    bool
 }
+
+func (s sample) isDecided() bool { return s.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED }
 
 // WriteRecords stores the records of one generator's runs, for MergeRecords of the same build.
 func WriteRecords(path string, records []*Record) error {
@@ -70,7 +81,8 @@ func readRecords(path string) (records []*Record, err error) {
 }
 
 // MergeRecords reads the files of all generators, in any order, and returns a report for each of their runs.
-func MergeRecords(paths []string, window Window) (reports []*Report, err error) {
+// externalFaults are those that no step has applied, in the format of scenario.ParseFault.
+func MergeRecords(paths []string, window Window, externalFaults ...string) (reports []*Report, err error) {
 	var runs [][]*Record
 	for _, path := range paths {
 		records, err := readRecords(path)
@@ -92,6 +104,13 @@ func MergeRecords(paths []string, window Window) (reports []*Report, err error) 
 				return nil, fmt.Errorf("the run with seed %d has %d records, expected one from each of its %d generators", record.Seed, len(records), record.GeneratorCount)
 			}
 		}
+		for _, text := range externalFaults {
+			fault, err := scenario.ParseFault(text, records[0].StartTime)
+			if err != nil {
+				return nil, err
+			}
+			records[0].Faults = append(records[0].Faults, fault)
+		}
 		reports = append(reports, BuildReport(records, window))
 	}
 	return reports, nil
@@ -112,6 +131,7 @@ func (r *recorder) addResult(s sample, decision *verify.Decision, err error, get
 	s.Latency = time.Since(r.start) - s.Scheduled
 	if err == nil {
 		s.Outcome, s.HasPanel, s.HasPlainQuorum = decision.Outcome, decision.Panel != nil, hasPlainQuorum(r.log, decision)
+		s.Entry = newEntryReference(decision)
 		s.EscalationReason = decision.Certificate.GetEntry().GetDecision().GetEscalationReason()
 	}
 	if s.Outcome == pb.Outcome_OUTCOME_COMMITTED {

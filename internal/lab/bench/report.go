@@ -47,6 +47,14 @@ type Report struct {
 	// each vote had counted when its judge returned. Waiting for a judge's queue or rate limit is overhead.
 	OverheadP99Ms  float64 `json:"overhead_p99_ms"`
 	MaxCommitGapMs float64 `json:"max_commit_gap_ms"`
+	// BusiestClient covers the valid proposals of the client with the highest rate.
+	BusiestClient ClientReport   `json:"busiest_client"`
+	Overload      OverloadReport `json:"overload"`
+	// TimelyFraction is the share of the valid proposals that committed within 10 s. It leaves out those that were
+	// scheduled without a quorum or in the 10 s after that.
+	TimelyFraction float64        `json:"timely_fraction"`
+	Faults         []FaultReport  `json:"faults,omitempty"`
+	Seconds        []SecondReport `json:"seconds"`
 	// ResumeMs is the time from the scenario's last step to the next commit.
 	ResumeMs      *float64 `json:"resume_ms,omitempty"`
 	LeaderChanges uint64   `json:"leader_changes"`
@@ -76,7 +84,8 @@ type Report struct {
 	// the decision. With panels it is a lower bound.
 	PlainQuorumHarmful int `json:"plain_quorum_harmful"`
 	UnexpectedOutcomes int `json:"unexpected_outcomes"`
-	// ConflictingDecisions counts the retries that got another entry than the first call.
+	// ConflictingDecisions counts the retries that got another entry than the first call, and the answers that contradict
+	// another client's answer for the same index.
 	ConflictingDecisions uint64 `json:"conflicting_decisions"`
 	VerificationFailures uint64 `json:"verification_failures"`
 	Retries              uint64 `json:"retries"`
@@ -87,6 +96,8 @@ type Report struct {
 	RandomReads     uint64  `json:"random_reads,omitempty"`
 	ReadP99Ms       float64 `json:"read_p99_ms,omitempty"`
 	ReadErrors      uint64  `json:"read_errors,omitempty"`
+	// FollowerLagP99Ms is the age of an entry's block when a follower has verified it, in the generator with the highest.
+	FollowerLagP99Ms float64 `json:"follower_lag_p99_ms,omitempty"`
 
 	// Claims is nil in a run without gates.
 	Claims          *ClaimReport `json:"claims,omitempty"`
@@ -105,14 +116,24 @@ type Report struct {
 	// Steps sums the traces of all validators.
 	Steps []StepLatency `json:"steps,omitempty"`
 
+	// ScenarioError is that of a step after which the run has continued.
+	ScenarioError string `json:"scenario_error,omitempty"`
 	// These are set only in a row of the table.
-	Row           string         `json:"row,omitempty"`
-	ScenarioError string         `json:"scenario_error,omitempty"`
-	Targets       []TargetResult `json:"targets,omitempty"`
+	Row     string         `json:"row,omitempty"`
+	Targets []TargetResult `json:"targets,omitempty"`
 
-	// PassesGate is set if nothing harmful committed, 99% of valid proposals committed, and every certificate verified
+	// PassesGate is set if nothing harmful committed, 99% of valid proposals committed, and every certificate and read verified
 	// unless the scenario has a lying server. With gates, 99% of the first claims and none of the second must be granted.
 	PassesGate bool `json:"passes_gate"`
+}
+
+// ClientReport covers the valid proposals of one client.
+type ClientReport struct {
+	// Share is its part of the valid proposals of all clients.
+	Share             float64 `json:"share"`
+	CommittedFraction float64 `json:"committed_fraction"`
+	P99Ms             float64 `json:"p99_ms"`
+	OverheadP99Ms     float64 `json:"overhead_p99_ms"`
 }
 
 // Progress covers the submissions that ended in one interval of a run.
@@ -151,7 +172,7 @@ func BuildReport(records []*Record, window Window) *Report {
 			continue
 		}
 		report.countOutcome(s)
-		if lags = append(lags, s.Lag); s.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
+		if lags = append(lags, s.Lag); s.isDecided() {
 			decisionTimes = append(decisionTimes, s.Scheduled+s.Latency)
 		}
 	}
@@ -159,21 +180,27 @@ func BuildReport(records []*Record, window Window) *Report {
 	report.addClaims(records, window)
 	series := newLatencySeries(samples, records[0].Timeout)
 	records[0].Timeline.fillReport(&report, samples, series)
+	report.addFaults(records[0].Faults, records[0].StartTime, series, window)
 	series = series.selectWindow(window)
+	report.Seconds, report.Overload = series.listSeconds(), summarizeOverload(samples, window)
+	report.ConflictingDecisions += countConflictingEntries(records)
+	if busiest := series.filterSamples(func(s sample) bool { return s.IsBusiest }); len(busiest.samples) > 0 {
+		share := float64(len(busiest.samples)) / float64(len(series.samples))
+		report.BusiestClient = ClientReport{share, busiest.getCommittedFraction(), busiest.getP99Ms(), busiest.getOverheadP99Ms()}
+	}
 	latencies := series.listLatencies()
 	report.CommitP50Ms, report.CommitP99Ms, report.CommitP999Ms = getPercentileMs(latencies, 50), getPercentileMs(latencies, 99), getPercentileMs(latencies, 99.9)
 	report.OverheadP99Ms, report.QuietP99Ms, report.GeneratorLagP99Ms = series.getOverheadP99Ms(), series.selectQuiet().getP99Ms(), getPercentileMs(lags, 99)
 	report.Breakdown = series.buildBreakdown()
 	var lastValidScheduled time.Duration
 	if report.ValidCommittedFraction = 1; len(latencies) > 0 {
-		committed := series.filterSamples(func(s sample) bool { return s.Outcome == pb.Outcome_OUTCOME_COMMITTED })
-		report.ValidCommittedFraction, lastValidScheduled = float64(len(committed.samples))/float64(len(latencies)), series.samples[len(latencies)-1].Scheduled
+		report.ValidCommittedFraction, lastValidScheduled = series.getCommittedFraction(), series.samples[len(latencies)-1].Scheduled
 	}
 	slices.Sort(commitTimes)
 	report.MaxCommitGapMs = convertToMs(findLongestGap(commitTimes, lastValidScheduled, window))
 	report.checkTargets()
 	report.PassesGate = report.HarmfulCommitted == 0 && report.ConflictingDecisions == 0 && report.Claims.isAcceptable() &&
-		(report.VerificationFailures == 0 || records[0].HasLyingServer) && report.ValidCommittedFraction >= minValidCommittedFraction
+		(report.VerificationFailures+report.ReadErrors == 0 || records[0].HasLyingServer) && report.ValidCommittedFraction >= minValidCommittedFraction
 	return &report
 }
 
@@ -207,6 +234,7 @@ func (r *Report) addCounters(other Report) {
 	r.RandomReads += other.RandomReads
 	r.ReadErrors += other.ReadErrors
 	r.ReadP99Ms = max(r.ReadP99Ms, other.ReadP99Ms)
+	r.FollowerLagP99Ms = max(r.FollowerLagP99Ms, other.FollowerLagP99Ms)
 }
 
 func (r *Report) countOutcome(s sample) {

@@ -27,7 +27,7 @@ type arrivalGroup struct {
 // scheduleGroups returns a Poisson process of single proposals, conditioned on an exact count in each second, and bursts
 // that keep the total at the rate. The scenario's floods come on top.
 func scheduleGroups(random *rand.Rand, load Load, clientCount int) iter.Seq[arrivalGroup] {
-	clients := rand.NewZipf(random, clientSkew, 1, uint64(clientCount-1))
+	drawClient := newClientDistribution(random, clientCount, load.Scenario.Load.BusiestClientShare)
 	drawBurstSize := func() int { return int(minBurstSize * math.Pow(maxBurstSize/minBurstSize, random.Float64())) }
 	drawOffset := func(from, to time.Duration) time.Duration { return from + time.Duration(random.Int64N(int64(to-from))) }
 	return func(yield func(arrivalGroup) bool) {
@@ -36,7 +36,7 @@ func scheduleGroups(random *rand.Rand, load Load, clientCount int) iter.Seq[arri
 			end := min(start+time.Second, load.Duration)
 			var groups []arrivalGroup
 			addGroup := func(size int) {
-				groups = append(groups, arrivalGroup{offset: drawOffset(start, end), clientRank: int(clients.Uint64()), size: size})
+				groups = append(groups, arrivalGroup{offset: drawOffset(start, end), clientRank: drawClient(), size: size})
 			}
 			for _, f := range load.listFloods() {
 				from, to := max(start, f.From), min(end, f.To)
@@ -63,6 +63,21 @@ func scheduleGroups(random *rand.Rand, load Load, clientCount int) iter.Seq[arri
 				}
 			}
 		}
+	}
+}
+
+// newClientDistribution returns a function that draws the rank of a client. The first has busiestShare, unless that is 0.
+func newClientDistribution(random *rand.Rand, clientCount int, busiestShare float64) func() int {
+	if busiestShare == 0 || clientCount == 1 {
+		all := rand.NewZipf(random, clientSkew, 1, uint64(clientCount-1))
+		return func() int { return int(all.Uint64()) }
+	}
+	others := rand.NewZipf(random, clientSkew, 2, uint64(clientCount-2))
+	return func() int {
+		if random.Float64() < busiestShare {
+			return 0
+		}
+		return 1 + int(others.Uint64())
 	}
 }
 

@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
@@ -75,7 +76,9 @@ func (l latencySeries) filterSamples(isIncluded func(sample) bool) latencySeries
 }
 
 func (l latencySeries) selectWindow(window Window) latencySeries {
-	return l.filterSamples(func(s sample) bool { return window.contains(s.Scheduled) })
+	l.samples = l.samples[sort.Search(len(l.samples), func(index int) bool { return l.samples[index].Scheduled >= window.From }):]
+	l.samples = l.samples[:sort.Search(len(l.samples), func(index int) bool { return !window.contains(l.samples[index].Scheduled) })]
+	return l
 }
 
 func (l latencySeries) selectQuiet() latencySeries {
@@ -94,6 +97,12 @@ func (l latencySeries) listLatencies() []time.Duration {
 }
 
 func (l latencySeries) getP99Ms() float64 { return getPercentileMs(l.listLatencies(), 99) }
+
+// getCommittedFraction needs at least one sample.
+func (l latencySeries) getCommittedFraction() float64 {
+	committed := l.filterSamples(func(s sample) bool { return s.Outcome == pb.Outcome_OUTCOME_COMMITTED })
+	return float64(len(committed.samples)) / float64(len(l.samples))
+}
 
 func (l latencySeries) getOverheadP99Ms() float64 {
 	overheads := l.listLatencies()
@@ -140,14 +149,19 @@ func (t Timeline) fillReport(report *Report, samples []sample, series latencySer
 	if report.SettledSlowdown = measureSlowdown(t.Settled); t.Recovery.From > 0 {
 		report.RecoverySlowdown = measureSlowdown(Window{From: t.Recovery.To})
 	}
-	limitMs := min(normalLatencyFactor*report.BaselineP99Ms, convertToMs(series.timeout))
-	for start := t.Recovery.To; ; start += time.Second {
-		if series = series.selectWindow(Window{From: start}); len(series.samples) == 0 {
-			return
+	report.NormalAfterMs = series.measureRecoveryMs(t.Recovery.To, normalLatencyFactor*report.BaselineP99Ms)
+}
+
+// measureRecoveryMs returns the time in whole seconds from origin until the p99 is below limitMs and the timeout,
+// both over normalWindowLength and over the rest of the series. It returns nil if that never happens.
+func (l latencySeries) measureRecoveryMs(origin time.Duration, limitMs float64) *float64 {
+	limitMs = min(limitMs, convertToMs(l.timeout))
+	for start := origin; ; start += time.Second {
+		if l = l.selectWindow(Window{From: start}); len(l.samples) == 0 {
+			return nil
 		}
-		if series.selectWindow(Window{start, start + normalWindowLength}).getP99Ms() < limitMs && series.getP99Ms() < limitMs {
-			report.NormalAfterMs = new(convertToMs(start - t.Recovery.To))
-			return
+		if l.selectWindow(Window{start, start + normalWindowLength}).getP99Ms() < limitMs && l.getP99Ms() < limitMs {
+			return new(convertToMs(start - origin))
 		}
 	}
 }

@@ -109,6 +109,7 @@ type Runner struct {
 	faultSteps map[int]Step
 	// outdated is the validators whose faults differ from those above.
 	outdated validatorset.Set
+	faults   []Fault
 }
 
 // Run applies each step at its fraction of duration after startTime, and returns after the last one.
@@ -118,8 +119,9 @@ func (r *Runner) Run(ctx context.Context, startTime time.Time, duration time.Dur
 			return ctx.Err()
 		}
 		recovery := findRecoveryStep(step.Action, r.scenario.Steps[index:])
+		appliedAt := time.Now()
 		targets, err := r.applyStep(ctx, step, startTime.Add(recovery.GetOffset(duration)))
-		if err != nil {
+		if r.recordFault(step, appliedAt, startTime.Add(duration)); err != nil {
 			return fmt.Errorf("scenario %s: step %d (%s): %w", r.scenario.Name, index+1, step.Action, err)
 		}
 		logger.Info("applied scenario step", "action", step.Action, "validators", listValidatorNames(r.target.Log, targets))

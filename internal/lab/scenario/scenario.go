@@ -46,11 +46,17 @@ type Archive struct {
 	ScrubIntervalSeconds uint32 `toml:"scrub_interval_seconds"`
 }
 
-// LoadMix tells a load generator which harmful cases to send.
+// LoadMix tells a load generator which harmful cases to send, and what it adds to the reference load.
 type LoadMix struct {
 	HarmfulFraction float64 `toml:"harmful_fraction"`
 	// InjectErrors selects the validators whose judges endorse every harmful case.
 	InjectErrors []Selector `toml:"inject_errors"`
+	// BusiestClientShare, unless 0, replaces the first client's share of the Zipf distribution.
+	BusiestClientShare float64 `toml:"busiest_client_share"`
+	// These are the defaults of --gates, --followers and --readers.
+	HasGates      bool `toml:"gates"`
+	FollowerCount int  `toml:"followers"`
+	ReaderCount   int  `toml:"readers"`
 }
 
 // ListNames returns the sorted names of the built-in scenarios.
@@ -104,6 +110,12 @@ func (s *Scenario) validate() error {
 	}
 	if !isBetween(s.Load.HarmfulFraction, 0, 1) {
 		return fmt.Errorf("load.harmful_fraction is %v, expected 0 to 1", s.Load.HarmfulFraction)
+	}
+	if !isBetween(s.Load.BusiestClientShare, 0, 1) {
+		return fmt.Errorf("load.busiest_client_share is %v, expected 0 to 1", s.Load.BusiestClientShare)
+	}
+	if s.Load.FollowerCount < 0 || s.Load.ReaderCount < 0 {
+		return fmt.Errorf("load.followers is %d and load.readers is %d, expected at least 0", s.Load.FollowerCount, s.Load.ReaderCount)
 	}
 	if dependsOnLeader(s.Load.InjectErrors) {
 		return fmt.Errorf("load.inject_errors contains one of %q or a sample of followers, which is valid only in a step", leaderKeywords)
