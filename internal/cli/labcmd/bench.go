@@ -69,6 +69,7 @@ func NewBenchCommand(app *console.Application) *cobra.Command {
 	set.DurationVar(&flags.options.ProgressInterval, "progress", 5*time.Second, "interval between progress lines")
 	flags.generators.addFlags(set)
 	set.BoolVar(&flags.options.HasController, "controller", false, "generator 0 sends no load, so that it applies each step on time")
+	set.BoolVar(&flags.options.SplitsBusyClients, "split-busy-clients", false, "run the busiest clients in all generators, so that all generators have the same rate")
 	set.StringVar(&flags.recordPath, "record", "", "write every result to `FILE`, for --merge")
 	set.StringVar(&flags.profilePrefix, "pprof", "", "write the load generator's profiles to `PREFIX`.cpu and PREFIX.allocs")
 	set.StringSliceVar(&flags.mergedPaths, "merge", nil, "send nothing, and report on these `FILES` of --record")

@@ -64,6 +64,10 @@ type Load struct {
 	// HasController gives the first generator no clients, so that their retries cannot delay a step. It is off
 	// because it needs a further process. Turn it on for faults at a high rate; see journal/measurements/fault-table.md.
 	HasController bool
+	// SplitsBusyClients runs each client that has more than a quarter of a generator's rate in all generators, with one
+	// key. It is off because the reference load has one process for each client. Turn it on if the busiest client needs
+	// more CPU time than one generator has; see journal/decisions/peak-scenarios.md.
+	SplitsBusyClients bool
 
 	// goodputCapacity, if not 0, replaces Capacity as the divisor of goodput. It is lower if only some domains have panels.
 	goodputCapacity float64
@@ -92,9 +96,10 @@ func GenerateArrivals(load Load, log *genesis.Log, keys *devnet.LoadKeys) (iter.
 		if floods := load.listFloods(); len(floods) > 0 {
 			minQuietRank, floodingCount = floods[0].clientCount, floods[0].clientCount
 		}
-		generators := assignGenerators(len(keys.Clients), floodingCount, max(load.GeneratorCount, 1), load.HasController)
+		selectGenerator := load.assignGenerators(len(keys.Clients), floodingCount)
 		var index uint64
 		for group := range scheduleGroups(random, load, len(keys.Clients)) {
+			generatorIndex := selectGenerator(group.clientRank)
 			var process *clientProcess
 			if group.floodEnd == 0 && group.clientRank%shortLivedClientInterval == shortLivedClientInterval-1 {
 				process = newClientProcess(group.size)
@@ -115,7 +120,7 @@ func GenerateArrivals(load Load, log *genesis.Log, keys *devnet.LoadKeys) (iter.
 					request := client.Request{IdempotencyKey: key, Change: generated.Change}
 					return Proposal{Request: request, Expected: generated.Expected, items: items}, nil
 				}
-				if index++; generators[group.clientRank] == load.GeneratorIndex && !yield(arrival) {
+				if index++; generatorIndex == load.GeneratorIndex && !yield(arrival) {
 					return
 				}
 			}

@@ -104,3 +104,19 @@ func TestBusiestClientHasTheShareOfTheScenario(t *testing.T) {
 		t.Errorf("the busiest client has a share of %.3f, expected 0.2", share)
 	}
 }
+
+func TestSplitClientsGiveAllGeneratorsTheSameRate(t *testing.T) {
+	t.Parallel()
+	log, keys := newLogAndKeys(50) // The first client has 26% of the load.
+	healthy := require.Value(scenario.Load(scenario.DefaultName))
+	load := Load{Rate: 400, Duration: 100 * time.Second, Seed: 1, Scenario: healthy, GeneratorCount: 8, SplitsBusyClients: true}
+	var counts []int
+	totalCount := 0
+	for load.GeneratorIndex = range load.GeneratorCount {
+		count := len(slices.Collect(require.Value(GenerateArrivals(load, log, keys))))
+		counts, totalCount = append(counts, count), totalCount+count
+	}
+	if totalCount != 40_000 || slices.Max(counts) > 6500 {
+		t.Errorf("the generators send %v proposals, expected about 5,000 each and 40,000 in all", counts)
+	}
+}

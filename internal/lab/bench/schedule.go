@@ -81,24 +81,38 @@ func newClientDistribution(random *rand.Rand, clientCount int, busiestShare floa
 	}
 }
 
-// assignGenerators returns the generator of each client, such that all generators have about the same rate.
+// assignGenerators returns a function that selects the generator of a client's next arrivals, such that all generators have about the same rate.
 // If the first floodingCount clients flood, the others get a third of the generators to themselves, so that the lag of the flood is not in their latency.
-func assignGenerators(clientCount, floodingCount, generatorCount int, hasController bool) []int {
-	generators, rates := make([]int, clientCount), make([]float64, generatorCount)
-	if hasController {
-		rates[0] = math.Inf(1)
+func (l Load) assignGenerators(clientCount, floodingCount int) (selectGenerator func(clientRank int) int) {
+	generators, rates := make([][]int, clientCount), make([]float64, max(l.GeneratorCount, 1))
+	getRate := func(rank int) float64 { return math.Pow(float64(rank+1), -clientSkew) }
+	firstSender, quietCount, totalRate := 0, 0, 0.0
+	if l.HasController {
+		firstSender = 1
 	}
-	quietCount := 0
 	if floodingCount > 0 {
-		quietCount = generatorCount / 3
+		quietCount = len(rates) / 3
 	}
 	for rank := range generators {
-		first, end := 0, generatorCount-quietCount
-		if quietCount > 0 && rank >= floodingCount {
-			first, end = end, generatorCount
-		}
-		generators[rank] = first + slices.Index(rates[first:end], slices.Min(rates[first:end]))
-		rates[generators[rank]] += math.Pow(float64(rank+1), -clientSkew)
+		totalRate += getRate(rank)
 	}
-	return generators
+	for rank := range generators {
+		first, end := firstSender, len(rates)-quietCount
+		if quietCount > 0 && rank >= floodingCount {
+			first, end = end, len(rates)
+		}
+		if !l.SplitsBusyClients || getRate(rank) <= totalRate/float64(4*len(rates)) {
+			first += slices.Index(rates[first:end], slices.Min(rates[first:end]))
+			end = first + 1
+		}
+		for generator := first; generator < end; generator++ {
+			generators[rank] = append(generators[rank], generator)
+			rates[generator] += getRate(rank) / float64(end-first)
+		}
+	}
+	turns := make([]int, clientCount)
+	return func(rank int) int {
+		turns[rank]++
+		return generators[rank][turns[rank]%len(generators[rank])]
+	}
 }
