@@ -38,6 +38,8 @@ type RelayConfig struct {
 	Network runloop.Network
 	// GetRoundTrip returns the network's round-trip time to a peer.
 	GetRoundTrip func(peer int) time.Duration
+	// SetBroadcastOrder, if not nil, receives the order in which Network should send a broadcast to the validators.
+	SetBroadcastOrder func(peers []int)
 	// LinkBoundBytes, if not 0, replaces the traffic of a round from which the leader expects relays to pay.
 	LinkBoundBytes int
 	// SendsDirectly is for a validator that shares its host with the others, so that CPU time is scarcer than its link.

@@ -35,6 +35,8 @@ type relayCluster struct {
 	// leaderSendTime is the time for which each message occupies the leader's link, until linkBusyUntil.
 	leaderSendTime, linkBusyUntil time.Duration
 	partBytes                     int
+	// broadcastOrder is that of the leader, or nil.
+	broadcastOrder []int
 
 	round    uint64
 	proposal *pb.PeerMessage
@@ -106,6 +108,9 @@ func (c *relayCluster) runFor(duration time.Duration) {
 
 func (e relayEndpoint) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
 	for peer := range testValidatorCount {
+		if e.broadcastOrder != nil {
+			peer = e.broadcastOrder[peer]
+		}
 		if peer != e.self {
 			e.Send(peer, lane, message)
 		}

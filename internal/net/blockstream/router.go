@@ -56,6 +56,7 @@ type router struct {
 	// relayExclusions and memberExclusions are indexed by validator.
 	relayExclusions, memberExclusions []exclusion
 	quorumTime                        time.Duration
+	ranking                           voterRanking
 	// relayedTime and directTime add up the times to a quorum of pairCount pairs. slowdown is their last ratio.
 	relayedTime, directTime time.Duration
 	pairCount               int
@@ -92,6 +93,8 @@ type round struct {
 	quorumTime time.Duration
 	// promptVoters are those of voters that were part of the quorum.
 	voters, promptVoters validatorset.Set
+	// arrivals lists voters in the order of their votes.
+	arrivals []int
 }
 
 func (r *round) hasRelays() bool { return len(r.relays) > 0 }
@@ -101,6 +104,7 @@ func newRouter(config RelayConfig) router {
 		config: config, random: rand.New(rand.NewPCG(uint64(config.Self), 0)), next: &round{}, slowdown: 1,
 		relayExclusions:  make([]exclusion, config.Committee.GetSize()),
 		memberExclusions: make([]exclusion, config.Committee.GetSize()),
+		ranking:          newVoterRanking(config.Committee.GetSize()),
 	}
 }
 
@@ -123,6 +127,9 @@ func (r *router) finishRound(header *pb.BlockHeader) {
 	if byteCount >= minRoutedBytes && isEstablished && !r.config.SendsDirectly {
 		isLinkBound := byteCount >= cmp.Or(r.config.LinkBoundBytes, linkBoundBytes)
 		r.routeNextRound(r.slowdown < maxSlowdown || isLinkBound && r.slowdown < maxLinkBoundSlowdown)
+	}
+	if len(r.recent) >= rankedRoundAge && r.config.SetBroadcastOrder != nil {
+		r.config.SetBroadcastOrder(r.ranking.addRound(r.recent[rankedRoundAge-1].arrivals))
 	}
 	r.recent = slices.Insert(r.recent[:min(len(r.recent), recentRoundCount-1)], 0, proposed)
 }
@@ -184,6 +191,10 @@ func (r *router) handleVote(peer int, blockID []byte) {
 		return
 	}
 	proposed := r.recent[index]
+	if proposed.voters.Contains(peer) {
+		return
+	}
+	proposed.arrivals = append(proposed.arrivals, peer)
 	hadQuorum := r.hasQuorum(proposed)
 	if proposed.voters.Add(peer); hadQuorum {
 		return

@@ -1,12 +1,10 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
 	"math"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,11 +31,9 @@ var (
 	errSilent   = errors.New("peer sent nothing within the silence timeout")
 	errDeadPath = errors.New("peer neither sends nor acknowledges packets")
 	errReplaced = errors.New("peer opened a new connection")
-
-	plaintextWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bufferBytes) }}
 )
 
-// connection is one authenticated connection, with a reading and a writing goroutine.
+// connection is one authenticated connection, with a goroutine that reads and one for writes that may block.
 // Its queue ends with it, so nothing is replayed after a reconnect.
 type connection struct {
 	peer    int
@@ -48,10 +44,13 @@ type connection struct {
 	ctx     context.Context
 	close   context.CancelCauseFunc
 
-	queue     sendQueue
-	queued    chan struct{}
-	idleTicks atomic.Int32
-	reader    frameReader
+	queue sendQueue
+	// blocked passes the role of the writer from flush to the writing goroutine.
+	blocked chan struct{}
+	// isScheduled is guarded by the mutex of the flusher with each priority.
+	isScheduled [priorityCount]bool
+	idleTicks   atomic.Int32
+	reader      frameReader
 	// owesAnswer reports that a message has arrived since the last keepalive.
 	owesAnswer atomic.Bool
 
@@ -68,11 +67,6 @@ func notify(signal chan<- struct{}) {
 	}
 }
 
-func (c *connection) send(f frame, now time.Duration) {
-	c.queue.push(f, now)
-	notify(c.queued)
-}
-
 // checkLiveness runs once a tick. Time in which backpressure suspends reading does not count as silence.
 func (c *connection) checkLiveness(now time.Duration) {
 	isWaiting := c.socket.isWaiting.Load()
@@ -81,7 +75,8 @@ func (c *connection) checkLiveness(now time.Duration) {
 	}
 	if c.idleTicks.Add(1) >= keepaliveTicks && (c.owesAnswer.Swap(false) || c.reader.isInMessage.Load() || !isWaiting) {
 		c.idleTicks.Store(math.MinInt32) // The next write resets it, so a blocked connection queues one keepalive.
-		c.send(frame{}, now)
+		c.queue.push(frame{}, now)
+		c.flush()
 	}
 }
 
@@ -136,43 +131,4 @@ func (c *connection) readFrames(handler Handler, inspectMessage MessageInspector
 			}
 		}
 	}
-}
-
-func (c *connection) writeFrames() error {
-	for c.ctx.Err() == nil {
-		<-c.queued // Closing the connection also signals it.
-		if err := c.drainQueue(); err != nil {
-			return err
-		}
-	}
-	return c.ctx.Err()
-}
-
-func (c *connection) drainQueue() error {
-	writer := plaintextWriterPool.Get().(*bufio.Writer)
-	defer plaintextWriterPool.Put(writer)
-	writer.Reset((*recordWriter)(c))
-	for {
-		f, exists := c.queue.pop(c.loop.GetElapsed())
-		if !exists {
-			c.idleTicks.Store(0)
-			return writer.Flush()
-		}
-		if (f.message != nil || f.encoded != nil) && !c.socket.awaitsAnswer.Load() {
-			c.socket.silentTicks.Store(0)
-			c.socket.awaitsAnswer.Store(true)
-		}
-		if err := writeFrame(writer, f); err != nil {
-			return err
-		}
-	}
-}
-
-// recordWriter encrypts plaintext and sends the TLS records of each buffer in one system call.
-type recordWriter connection
-
-func (w *recordWriter) Write(plaintext []byte) (int, error) {
-	w.socket.beginBatch()
-	size, err := w.tlsConn.Write(plaintext)
-	return size, errors.Join(err, w.socket.flushBatch())
 }

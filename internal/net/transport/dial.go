@@ -16,8 +16,16 @@ const (
 	maxDialInterval = 250 * time.Millisecond
 	dialTimeout     = 2 * time.Second
 	// maxInboundHandshakes bounds the memory that unauthenticated connections can hold.
-	maxInboundHandshakes = 512
+	// It leaves slots free while all peers of the largest committee connect.
+	maxInboundHandshakes = 640
+	// maxUnscaledPeerCount is the number of peers up to which the dial intervals apply unchanged.
+	maxUnscaledPeerCount = 64
 )
+
+// scaleDialInterval keeps the rate of a process's dials in a larger committee at that of maxUnscaledPeerCount peers.
+func (t *Transport) scaleDialInterval(interval time.Duration) time.Duration {
+	return interval * time.Duration(max(len(t.config.Peers), maxUnscaledPeerCount)) / maxUnscaledPeerCount
+}
 
 // maintainConnection reconnects to peer until ctx ends.
 func (t *Transport) maintainConnection(ctx context.Context, peer int, lane runloop.Lane) {
@@ -39,7 +47,7 @@ func (t *Transport) maintainConnection(ctx context.Context, peer int, lane runlo
 			slices.Reverse(addresses) // Another host may listen at an outdated address.
 		}
 		// A peer that accepts and closes at once must not cause a busy loop. At the start of an epoch, it is soon ready.
-		if !clock.Sleep(ctx, interval-getConnectionAge()) {
+		if !clock.Sleep(ctx, t.scaleDialInterval(interval)-getConnectionAge()) {
 			return
 		}
 	}
@@ -76,7 +84,7 @@ func (t *Transport) dialPeer(ctx context.Context, peer Peer, addresses []string)
 			return conn
 		case <-ctx.Done():
 			return nil
-		case <-time.After(interval):
+		case <-time.After(t.scaleDialInterval(interval)):
 		}
 		if len(failed) > 0 {
 			select {
@@ -90,7 +98,7 @@ func (t *Transport) dialPeer(ctx context.Context, peer Peer, addresses []string)
 
 // acceptConnections returns when listener is closed.
 func (t *Transport) acceptConnections(ctx context.Context, listener *net.TCPListener) {
-	handshakeSlots := make(chan struct{}, maxInboundHandshakes)
+	handshakeSlots := t.handshaker.inboundSlots
 	for {
 		conn, err := listener.AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {

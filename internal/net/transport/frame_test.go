@@ -112,10 +112,10 @@ func TestQueueDropsExpiredFramesAndFramesAboveItsLimit(t *testing.T) {
 	queue.push(frame{size: 1}, 0)
 	queue.push(frame{size: 5000}, time.Second)
 	queue.push(frame{size: 2}, time.Second)
-	if f, exists := queue.pop(maxFrameAge + time.Second); !exists || f.size != 5000 {
+	if f, exists := queue.pop(maxFrameAge+time.Second, 5000); !exists || f.size != 5000 {
 		t.Errorf("pop returned a frame of %d bytes, expected 5000", f.size)
 	}
-	if f, exists := queue.pop(maxFrameAge + time.Second); exists || queue.queuedBytes != 0 {
+	if f, exists := queue.pop(maxFrameAge+time.Second, 5000); exists || queue.queuedBytes != 0 {
 		t.Errorf("pop returned a frame of %d bytes and left %d bytes, expected an empty queue", f.size, queue.queuedBytes)
 	}
 }

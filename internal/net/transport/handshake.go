@@ -4,17 +4,21 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/net/identity"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-const handshakeTimeout = 3 * time.Second
+// A handshake may take handshakeTimeout, and up to maxHandshakeTimeout while the peer's kernel acknowledges it. A large
+// committee that starts on few cores needs that time, and would only repeat its work after each timeout.
+const handshakeTimeout, maxHandshakeTimeout = 3 * time.Second, 30 * time.Second
 
 // handshaker authenticates connections. The ALPN protocol names the protocol version, the log, the epoch and the lane.
 type handshaker struct {
@@ -22,6 +26,8 @@ type handshaker struct {
 	protocols     []string
 	serverConfig  *tls.Config
 	clientConfigs [][laneCount]*tls.Config
+	// inboundSlots has an element for each inbound connection that is not authenticated.
+	inboundSlots chan struct{}
 }
 
 func formatProtocol(version int, logID signing.Digest, epoch uint64, lane runloop.Lane) string {
@@ -30,6 +36,7 @@ func formatProtocol(version int, logID signing.Digest, epoch uint64, lane runloo
 
 func newHandshaker(config Config) (*handshaker, error) {
 	h := &handshaker{config: config, clientConfigs: make([][laneCount]*tls.Config, len(config.Peers))}
+	h.inboundSlots = make(chan struct{}, maxInboundHandshakes)
 	for lane := range laneCount {
 		protocol := formatProtocol(signing.ProtocolVersion, config.Scope.LogID, config.Scope.Epoch, lane)
 		h.protocols = append(h.protocols, protocol)
@@ -120,10 +127,18 @@ func (h *handshaker) runHandshake(
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, maxHandshakeTimeout)
 	defer cancel()
+	defer time.AfterFunc(handshakeTimeout, func() {
+		for h.mayExtendHandshake(socket) && clock.Sleep(ctx, tickInterval) {
+		}
+		cancel()
+	}).Stop()
 	tlsConn := wrap(socket, config)
 	if err := tlsConn.HandshakeContext(ctx); err != nil {
+		if errors.Is(err, context.Canceled) {
+			err = fmt.Errorf("the handshake was interrupted, or the peer has not answered in %v: %w", handshakeTimeout, err)
+		}
 		return nil, err
 	}
 	protocol := tlsConn.ConnectionState().NegotiatedProtocol
@@ -132,4 +147,9 @@ func (h *handshaker) runHandshake(
 		return nil, fmt.Errorf("ALPN protocol is %q, expected one of %q", protocol, h.protocols)
 	}
 	return &connection{lane: runloop.Lane(lane), socket: socket, tlsConn: tlsConn}, nil
+}
+
+// mayExtendHandshake reports false while all inbound slots are taken, so that slow clients cannot hold them for longer.
+func (h *handshaker) mayExtendHandshake(socket *socket) bool {
+	return len(h.inboundSlots) < cap(h.inboundSlots) && socket.isPathAlive()
 }

@@ -18,12 +18,16 @@ type queuedFrame struct {
 }
 
 // sendQueue holds the frames of one connection. It accepts a frame of any size while it is below maxBytes.
+//
+// At most one goroutine is the writer, which pops frames. It keeps that role until the queue is empty, so a frame is
+// never left behind by a caller of acquireWriter that has failed.
 type sendQueue struct {
 	maxBytes int
 
 	mutex       sync.Mutex
 	frames      []queuedFrame
 	queuedBytes int
+	hasWriter   bool
 }
 
 // push drops the frame if the queue is full.
@@ -37,11 +41,29 @@ func (q *sendQueue) push(f frame, now time.Duration) {
 	}
 }
 
-func (q *sendQueue) pop(now time.Duration) (f frame, exists bool) {
+// acquireWriter makes the caller the writer, unless there is one or the queue is empty.
+func (q *sendQueue) acquireWriter() (isAcquired bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	isAcquired = !q.hasWriter && len(q.frames) > 0
+	q.hasWriter = q.hasWriter || isAcquired
+	return isAcquired
+}
+
+// releaseWriter ends the caller's role if the queue is empty.
+func (q *sendQueue) releaseWriter() (isReleased bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.hasWriter = len(q.frames) > 0
+	return !q.hasWriter
+}
+
+// pop removes the first frame, unless its size exceeds maxFrameBytes.
+func (q *sendQueue) pop(now time.Duration, maxFrameBytes int) (f frame, exists bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.dropExpired(now)
-	if len(q.frames) == 0 {
+	if len(q.frames) == 0 || q.frames[0].size > maxFrameBytes {
 		return frame{}, false
 	}
 	return q.removeFirst(), true

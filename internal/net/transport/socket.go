@@ -1,9 +1,9 @@
 package transport
 
 import (
-	"bufio"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync"
@@ -13,23 +13,30 @@ import (
 	"unsafe"
 )
 
-// maxRecordOverheadBytes covers what TLS adds to one buffer of plaintext: 22 bytes for each 16 KiB.
-const maxRecordOverheadBytes = 1 << 10
+// maxOutputBytes fits one buffer of plaintext, to which TLS adds 22 bytes for each 16 KiB, and a few key updates.
+const maxOutputBytes = bufferBytes + 1<<10
 
-var ciphertextWriterPool = sync.Pool{
-	New: func() any { return bufio.NewWriterSize(nil, bufferBytes+maxRecordOverheadBytes) },
-}
+var outputPool = sync.Pool{New: func() any { return new([maxOutputBytes]byte) }}
 
 // socket buffers beneath crypto/tls, which otherwise makes a system call for each 16 KiB record.
+//
+// After startBuffering, Write never blocks. crypto/tls answers a key update from the reading goroutine, and holds the
+// lock of all writes meanwhile. A peer that requests one and does not read could otherwise block every caller of flush.
 type socket struct {
-	// Conn supplies the addresses and deadlines. All I/O uses rawConn.
+	// Conn supplies the addresses, the deadlines and the writes before startBuffering.
 	net.Conn
 	rawConn   syscall.RawConn
 	sentBytes *atomic.Uint64
 
-	// writeMutex is needed because crypto/tls writes alerts and key updates from the reading goroutine.
-	writeMutex sync.Mutex
-	batch      *bufio.Writer
+	isBuffering bool
+	// output holds the records since the last writeOutput. It is nil or from outputPool.
+	outputMutex sync.Mutex
+	output      []byte
+	// The fields up to tryWrite belong to the connection's writer. unsent is the end of writing, an earlier output.
+	writing, unsent []byte
+	canBlock        bool
+	writeErr        error
+	tryWrite        func(descriptor uintptr) bool
 
 	readBuffer *buffer
 	unread     []byte
@@ -47,7 +54,7 @@ type socket struct {
 func newSocket(conn *net.TCPConn, sentBytes *atomic.Uint64) (*socket, error) {
 	rawConn, err := conn.SyscallConn()
 	s := &socket{Conn: conn, rawConn: rawConn, sentBytes: sentBytes}
-	s.tryRead = s.readDescriptor
+	s.tryRead, s.tryWrite = s.readDescriptor, s.writeDescriptor
 	return s, errors.Join(err, conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 4}))
 }
 
@@ -90,15 +97,58 @@ func (s *socket) readDescriptor(descriptor uintptr) bool {
 	return true
 }
 
-// Write appends to the current batch, or writes through if there is none.
+// startBuffering must precede the goroutines of a connection.
+func (s *socket) startBuffering() { s.isBuffering = true }
+
+// Write keeps ciphertext for writeOutput, or writes through before startBuffering.
 func (s *socket) Write(ciphertext []byte) (int, error) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
 	s.sentBytes.Add(uint64(len(ciphertext)))
-	if s.batch != nil {
-		return s.batch.Write(ciphertext)
+	if !s.isBuffering {
+		return s.Conn.Write(ciphertext)
 	}
-	return (*descriptorWriter)(s).Write(ciphertext)
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	if size := len(s.output) + len(ciphertext); size > maxOutputBytes {
+		return 0, fmt.Errorf("unsent TLS records have %d bytes, expected at most %d", size, maxOutputBytes)
+	}
+	if s.output == nil {
+		s.output = outputPool.Get().(*[maxOutputBytes]byte)[:0]
+	}
+	s.output = append(s.output, ciphertext...)
+	return len(ciphertext), nil
+}
+
+// writeOutput continues an unfinished write, or else writes the output. Without canBlock, it may leave unsent bytes.
+func (s *socket) writeOutput(canBlock bool) error {
+	if !s.hasUnsentBytes() {
+		s.outputMutex.Lock()
+		s.writing, s.unsent, s.output = s.output, s.output, nil
+		s.outputMutex.Unlock()
+		if s.writing == nil {
+			return nil
+		}
+	}
+	s.canBlock = canBlock
+	err := s.rawConn.Write(s.tryWrite)
+	if !s.hasUnsentBytes() {
+		outputPool.Put((*[maxOutputBytes]byte)(s.writing[:maxOutputBytes]))
+		s.writing, s.unsent = nil, nil
+	}
+	return cmp.Or(err, s.writeErr)
+}
+
+func (s *socket) hasUnsentBytes() bool { return len(s.unsent) > 0 }
+
+// writeDescriptor returns false to wait until the kernel has space.
+func (s *socket) writeDescriptor(descriptor uintptr) bool {
+	for s.hasUnsentBytes() && s.writeErr == nil {
+		size, err := callWithoutBlocking(syscall.SYS_WRITE, descriptor, s.unsent)
+		if errors.Is(err, syscall.EAGAIN) {
+			return !s.canBlock
+		}
+		s.unsent, s.writeErr = s.unsent[size:], err
+	}
+	return true
 }
 
 // Close discards unsent data, which the kernel would otherwise deliver after an outage.
@@ -107,39 +157,6 @@ func (s *socket) Close() error {
 		_ = syscall.SetsockoptLinger(int(descriptor), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
 	})
 	return s.Conn.Close()
-}
-
-func (s *socket) beginBatch() {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	s.batch = ciphertextWriterPool.Get().(*bufio.Writer)
-	s.batch.Reset((*descriptorWriter)(s))
-}
-
-func (s *socket) flushBatch() error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	err := s.batch.Flush()
-	ciphertextWriterPool.Put(s.batch)
-	s.batch = nil
-	return err
-}
-
-// descriptorWriter writes to the kernel without buffering.
-type descriptorWriter socket
-
-func (w *descriptorWriter) Write(data []byte) (int, error) {
-	unwritten := data
-	var writeErr error
-	err := w.rawConn.Write(func(descriptor uintptr) bool {
-		for writeErr = nil; writeErr == nil && len(unwritten) > 0; {
-			var size int
-			size, writeErr = callWithoutBlocking(syscall.SYS_WRITE, descriptor, unwritten)
-			unwritten = unwritten[size:]
-		}
-		return !errors.Is(writeErr, syscall.EAGAIN)
-	})
-	return len(data) - len(unwritten), cmp.Or(err, writeErr)
 }
 
 // callWithoutBlocking reads or writes a non-blocking descriptor. Unlike syscall.Read and syscall.Write it does not

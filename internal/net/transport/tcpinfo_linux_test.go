@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"net"
 	"testing"
 	"time"
 
@@ -79,4 +80,29 @@ func TestUnusedConnectionSendsNothingAndNoticesADeadPath(t *testing.T) {
 	}
 	dropIncomingPackets(t, nodes[0].getConnection(1, runloop.LaneOrdering).socket)
 	receiveValue(t, nodes[0].disconnects)
+}
+
+func TestStarvedPeerMayExceedTheHandshakeTimeout(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	nodes := newTestNodes(t, 2)
+	nodes[1].startRunning(t)
+	conn := require.Value(net.Dial("tcp", nodes[1].listener.Addr().String()))
+	defer conn.Close()
+	time.Sleep(handshakeTimeout + 2*tickInterval)
+	require.Value(nodes[0].handshaker.connect(t.Context(), conn.(*net.TCPConn), 1, runloop.LaneBulk))
+	waitUntil(t, "the peer is accepted", func() bool { return nodes[1].IsConnected(0) })
+}
+
+func TestSilentClientsLoseTheirSlotsOnceAllAreTaken(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	nodes := newTestNodes(t, 2)
+	nodes[1].handshaker.inboundSlots = make(chan struct{}, 2)
+	nodes[1].startRunning(t)
+	for range 2 {
+		defer require.Value(net.Dial("tcp", nodes[1].listener.Addr().String())).Close()
+	}
+	nodes[0].startRunning(t)
+	nodes[1].waitForConnections(t, 0) // testTimeout is below maxHandshakeTimeout.
 }

@@ -11,8 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -114,8 +112,11 @@ type Transport struct {
 	maxFrameBytes [laneCount]int
 	spool         *frameSpool
 	connections   [][laneCount]atomic.Pointer[connection]
-	handler       Handler
-	goroutines    sync.WaitGroup
+	flushers      [priorityCount]*flusher
+	// broadcastOrder holds the indexes of the committee.
+	broadcastOrder atomic.Pointer[[]int]
+	handler        Handler
+	goroutines     sync.WaitGroup
 }
 
 // New returns a Transport that drops all messages until Run connects it.
@@ -124,13 +125,24 @@ func New(config Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Transport{
+	t := &Transport{
 		config:        config,
 		handshaker:    handshaker,
 		maxFrameBytes: [laneCount]int{maxOrderingFrameBytes, config.getMaxBulkFrameBytes()},
 		spool:         newFrameSpool(config.MaxUnfinishedBytes, config.SpoolDirectory),
 		connections:   make([][laneCount]atomic.Pointer[connection], len(config.Peers)),
-	}, nil
+	}
+	for priority := range priorityCount {
+		t.flushers[priority] = newFlusher(priority)
+	}
+	var members []int
+	for index, peer := range config.Peers {
+		if !peer.HasDeparted {
+			members = append(members, index)
+		}
+	}
+	t.SetBroadcastOrder(members)
+	return t, nil
 }
 
 // Run dials and accepts peers until ctx ends.
@@ -139,6 +151,9 @@ func (t *Transport) Run(ctx context.Context, listener *net.TCPListener, handler 
 	defer listener.Close()
 	t.handler = handler
 	t.goroutines.Go(func() { t.acceptConnections(ctx, listener) })
+	for _, flusher := range t.flushers {
+		t.goroutines.Go(func() { flusher.run(ctx) })
+	}
 	for peer := range t.config.Peers {
 		for lane := range laneCount {
 			if t.config.shouldDial(t.config.Self, peer) && (lane == runloop.LaneBulk || !t.config.Peers[t.config.Self].HasDeparted) {
@@ -154,44 +169,6 @@ func (t *Transport) Run(ctx context.Context, listener *net.TCPListener, handler 
 // IsConnected reports whether peer is connected on the bulk lane, which also departed validators use. It is safe for concurrent use.
 func (t *Transport) IsConnected(peer int) bool {
 	return t.connections[peer][runloop.LaneBulk].Load() != nil
-}
-
-// Send implements runloop.Network. The connection's goroutine encodes the message, not the caller.
-func (t *Transport) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
-	c := t.connections[peer][lane].Load()
-	if c == nil {
-		return
-	}
-	if f := (frame{message: message, size: proto.Size(message)}); t.checkFrameSize(lane, f) {
-		c.send(f, t.config.Loop.GetElapsed())
-		trafficCounters[classifyMessage(message)].addMessages(1, f.size)
-	}
-}
-
-// Broadcast implements runloop.Network. It encodes the message once.
-func (t *Transport) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
-	encoded := signing.Marshal(message)
-	f := frame{encoded: encoded, size: len(encoded)}
-	if !t.checkFrameSize(lane, f) {
-		return
-	}
-	now, receiverCount := t.config.Loop.GetElapsed(), 0
-	for peer := range t.connections {
-		if c := t.connections[peer][lane].Load(); c != nil && !t.config.Peers[peer].HasDeparted {
-			c.send(f, now)
-			receiverCount++
-		}
-	}
-	trafficCounters[classifyMessage(message)].addMessages(receiverCount, f.size)
-}
-
-// checkFrameSize logs and refuses a frame for which the receiver would close the connection.
-func (t *Transport) checkFrameSize(lane runloop.Lane, f frame) bool {
-	if f.size <= t.maxFrameBytes[lane] {
-		return true
-	}
-	t.config.Logger.Error("dropped an oversized message", "lane", laneNames[lane], "bytes", f.size, "max_bytes", t.maxFrameBytes[lane])
-	return false
 }
 
 func (t *Transport) checkConnections(ctx context.Context) {
@@ -210,7 +187,8 @@ func (t *Transport) checkConnections(ctx context.Context) {
 func (t *Transport) serveConnection(ctx context.Context, c *connection) {
 	c.loop, c.reader.spool = t.config.Loop, t.spool
 	c.queue.maxBytes = maxQueueBytes[c.lane]
-	c.queued, c.handled = make(chan struct{}, 1), make(chan struct{}, 1)
+	c.socket.startBuffering()
+	c.blocked, c.handled = make(chan struct{}, 1), make(chan struct{}, 1)
 	c.ctx, c.close = context.WithCancelCause(ctx)
 	slot := &t.connections[c.peer][c.lane]
 	if previous := slot.Swap(c); previous != nil {
@@ -223,7 +201,6 @@ func (t *Transport) serveConnection(ctx context.Context, c *connection) {
 	<-c.ctx.Done()
 	isCurrent := slot.CompareAndSwap(c, nil)
 	c.socket.Close()
-	notify(c.queued)
 	goroutines.Wait()
 
 	if ctx.Err() != nil {

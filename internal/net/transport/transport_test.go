@@ -226,6 +226,9 @@ func TestBulkLaneIsBusyDuringAnUnfinishedFrame(t *testing.T) {
 	nodes[1].Send(0, runloop.LaneBulk, buildMessage(1, 1<<20))
 	receiveValue(t, nodes[0].deliveries)
 	waitUntilReceiving(false)
-	require.Value(nodes[1].connections[0][runloop.LaneBulk].Load().tlsConn.Write(binary.BigEndian.AppendUint32(nil, 1<<20)))
+	c := nodes[1].getConnection(0, runloop.LaneBulk)
+	require.Value(c.tlsConn.Write(binary.BigEndian.AppendUint32(nil, 1<<20)))
+	c.queue.push(frame{}, c.loop.GetElapsed()) // The header leaves with the next write.
+	c.flush()
 	waitUntilReceiving(true)
 }

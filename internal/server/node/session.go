@@ -111,6 +111,7 @@ func (n *node) runSession(ctx context.Context) error {
 	relay = blockstream.NewRelay(blockstream.RelayConfig{
 		Committee: n.log.Committee, Self: n.self, Signer: n.key, Scheduler: loop, Network: peerTransport,
 		GetRoundTrip: peerTransport.GetRoundTrip, SendsDirectly: runtime.GOMAXPROCS(0) == 1,
+		SetBroadcastOrder: peerTransport.SetBroadcastOrder,
 	})
 
 	var lostTime lostTimeMeter
