@@ -37,3 +37,25 @@ func TestLeaderOnASlowHostHandsOverUnlessAllHostsAreSlow(t *testing.T) {
 		})
 	}
 }
+
+// V6-100.
+func TestSlowLeaderStaysWhileTheVotersReachOnlyIt(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		lostShares := map[*node]float64{}
+		s.startClusterWithConfig(committee{validatorCount: 4}, func(p *process, config *replica.Config) {
+			config.GetLostShare = func() float64 { return lostShares[p.node] }
+		})
+		term, leader := s.getTerm(), s.getLeader(s.getTerm())
+		followers := s.listOthers([]*node{leader})
+		unblock := s.blockLinks(followers, followers)
+		lostShares[leader] = 0.3
+		s.runAfter(20*time.Second, unblock)
+		latencies := s.measureLatencies([]*node{leader}, 50*time.Millisecond, 10*time.Second)
+		if slowest := latencies[len(latencies)-1]; s.getTerm() != term || slowest > 5*time.Second {
+			s.failf("the partition has term %d and a decision of %v, expected term %d and 5s", s.getTerm(), slowest, term)
+		}
+		if s.measureLatencies(s.nodes, 100*time.Millisecond, 30*time.Second); s.getTerm() != term+1 {
+			s.failf("the term is %d after the heal, expected %d", s.getTerm(), term+1)
+		}
+	})
+}

@@ -1,15 +1,23 @@
 package leadermonitor
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
 
 const (
 	// minLostShare is the share of its time from which a leader's host lengthens the rounds by about a third.
 	minLostShare = 0.1
-	// LossReportInterval is the time between a follower's reports, and lossReportLifetime the time for which one
-	// counts.
-	LossReportInterval, lossReportLifetime = time.Second, 3 * time.Second
-	// minTermAge lets the first reports of a term reach its leader.
-	minTermAge = 600 * time.Millisecond
+	// lossWindow exceeds the 2 s for which one pause raises the share of stolen time.
+	lossWindow = 2500 * time.Millisecond
+	// The reports to a poll count from minPollAge, when most have arrived, until minPollInterval. Each poll costs a
+	// message between all pairs of validators, so the interval doubles while the leader stays.
+	minPollAge, minPollInterval, maxPollInterval = 300 * time.Millisecond, time.Second, 16 * time.Second
+	// maxPassedCount bounds the slow or silent leaders whose terms end on the way to a better one.
+	maxPassedCount = 2
 	// minHandoverInterval bounds the changes of the leader that one validator causes.
 	minHandoverInterval = time.Minute
 )
@@ -17,51 +25,142 @@ const (
 // Handover decides whether a leader resigns because its host loses time, to its neighbors or to a quota of CPU time.
 // No follower can tell that from a slow network, and none has a reason to complain while the leader meets its timeouts.
 //
-// The leader resigns only if most validators lose less than half as much. So a cluster whose hosts are all slow keeps
-// its leader, and a minority can neither cause nor prevent a handover of which the others' reports leave no doubt.
+// A slow leader broadcasts a poll, and each follower repeats it to all. A follower that has it from a quorum reports its
+// own losses to the leader. Invariants:
+//
+//  1. The leader resigns only with reports from a quorum. The poll has then taken the paths that a change of the term
+//     needs. While the followers reach only the leader, no other term could begin.
+//  2. It resigns only if the next leader that will stay has lost less than half as much throughout lossWindow.
 type Handover struct {
-	// reports is indexed by validator.
-	reports []lossReport
-	// allowedAt is the earliest time of a resignation, as far as earlier ones matter. termStartedAt is that of
-	// EnterTerm.
-	allowedAt, termStartedAt time.Duration
+	self int
+	// losses holds this host's shares of the last lossWindow and one earlier, oldest first.
+	losses []lossSample
+
+	// heardPollIDs holds each validator's latest poll. The own one is the latest that was started or repeated.
+	heardPollIDs []uint64
+	nextRepeatAt time.Duration
+	owesReport   bool
+
+	// reports is indexed by validator, and answers the own poll of polledAt.
+	reports                []*pb.LostTimeReport
+	polledAt, pollInterval time.Duration
+	// allowedAt is the earliest time of a further resignation.
+	allowedAt time.Duration
 }
 
-type lossReport struct {
-	share     float64
-	expiresAt time.Duration
+type lossSample struct {
+	share float64
+	at    time.Duration
 }
 
-// NewHandover returns a Handover without reports.
-func NewHandover(validatorCount int) *Handover {
-	return &Handover{reports: make([]lossReport, validatorCount)}
-}
-
-// IsLossReportable reports whether a follower must tell the leader about lostShare. A healthy one sends nothing.
-func IsLossReportable(lostShare float64) bool { return lostShare >= minLostShare/2 }
-
-// RecordReport takes the share of its time that a follower has recently lost.
-func (h *Handover) RecordReport(now time.Duration, peer int, lostShare float64) {
-	h.reports[peer] = lossReport{share: lostShare, expiresAt: now + lossReportLifetime}
-}
-
-// EnterTerm lets the followers' reports reach a new leader before it decides.
-func (h *Handover) EnterTerm(now time.Duration) { h.termStartedAt = now }
-
-// ShouldResign takes the leader's own share. The caller must resign if the result is true.
-func (h *Handover) ShouldResign(now time.Duration, lostShare float64) bool {
-	if lostShare < minLostShare || now < max(h.allowedAt, h.termStartedAt+minTermAge) {
-		return false
+// NewHandover returns the Handover of validator self.
+func NewHandover(self, validatorCount int) *Handover {
+	return &Handover{
+		self: self, heardPollIDs: make([]uint64, validatorCount), reports: make([]*pb.LostTimeReport, validatorCount),
 	}
-	slowCount := 1
-	for _, report := range h.reports {
-		if now < report.expiresAt && report.share >= lostShare/2 {
-			slowCount++
+}
+
+// RecordLoss takes the share of its time that this host has recently lost, several times a second.
+func (h *Handover) RecordLoss(now time.Duration, lostShare float64) {
+	h.losses = append(h.losses, lossSample{share: lostShare, at: now})
+	for len(h.losses) > 1 && now-h.losses[1].at >= lossWindow {
+		h.losses = h.losses[1:]
+	}
+}
+
+// getShareRange returns the least and the greatest share of the last lossWindow. A younger process has no least one.
+func (h *Handover) getShareRange() (minShare, maxShare float64) {
+	if len(h.losses) > 0 && h.losses[len(h.losses)-1].at-h.losses[0].at >= lossWindow {
+		minShare = h.losses[0].share
+	}
+	for _, sample := range h.losses {
+		minShare, maxShare = min(minShare, sample.share), max(maxShare, sample.share)
+	}
+	return minShare, maxShare
+}
+
+// EnterTerm ends the polls of the previous leader.
+func (h *Handover) EnterTerm() {
+	clear(h.reports)
+	h.pollInterval, h.nextRepeatAt, h.owesReport = 0, 0, false
+}
+
+// StartPoll returns the poll that a leader with work must broadcast, or nil.
+func (h *Handover) StartPoll(now time.Duration) *pb.HandoverPoll {
+	if minShare, _ := h.getShareRange(); minShare < minLostShare || now < max(h.allowedAt, h.polledAt+h.pollInterval) {
+		return nil
+	}
+	if now >= h.polledAt+2*maxPollInterval {
+		h.pollInterval = 0
+	}
+	clear(h.reports)
+	h.polledAt, h.pollInterval = now, min(max(2*h.pollInterval, minPollInterval), maxPollInterval)
+	h.heardPollIDs[h.self] = uint64(now)
+	return &pb.HandoverPoll{Id: uint64(now)}
+}
+
+// HandlePoll takes a poll at a follower. The caller broadcasts it if mustRepeat, and sends any report to the leader.
+func (h *Handover) HandlePoll(
+	now time.Duration, peer, leader int, poll *pb.HandoverPoll,
+) (mustRepeat bool, report *pb.LostTimeReport) {
+	id := poll.GetId()
+	if h.heardPollIDs[peer] = id; peer == leader && now >= h.nextRepeatAt {
+		h.heardPollIDs[h.self], h.nextRepeatAt, h.owesReport, mustRepeat = id, now+minPollInterval/2, true, true
+	}
+	if !h.owesReport || id != h.heardPollIDs[h.self] {
+		return mustRepeat, nil
+	}
+	heardCount := 0
+	for _, heardID := range h.heardPollIDs {
+		if heardID == id {
+			heardCount++
 		}
 	}
-	if 2*slowCount >= len(h.reports) {
+	if heardCount >= signing.GetQuorumSize(len(h.heardPollIDs)) {
+		h.owesReport, report = false, &pb.LostTimeReport{PollId: id}
+		report.MinShare, report.MaxShare = h.getShareRange()
+	}
+	return mustRepeat, report
+}
+
+// RecordReport takes a follower's answer to a poll.
+func (h *Handover) RecordReport(peer int, report *pb.LostTimeReport) {
+	if h.pollInterval > 0 && report.GetPollId() == uint64(h.polledAt) {
+		h.reports[peer] = report
+	}
+}
+
+// ShouldResign takes genesis.Log.Leaders. The leader must resign if the result is true.
+func (h *Handover) ShouldResign(now time.Duration, leaders []int) bool {
+	if age := now - h.polledAt; age < minPollAge || age >= minPollInterval || now < h.allowedAt {
+		return false
+	}
+	reportCount := 1
+	for _, report := range h.reports {
+		if report != nil {
+			reportCount++
+		}
+	}
+	if reportCount < signing.GetQuorumSize(len(h.reports)) || !h.hasBetterSuccessor(leaders) {
 		return false
 	}
 	h.allowedAt = now + minHandoverInterval
 	return true
+}
+
+// hasBetterSuccessor passes over a silent leader, which the others skip, and over one that will resign by this rule.
+func (h *Handover) hasBetterSuccessor(leaders []int) bool {
+	leastShare, _ := h.getShareRange()
+	position := slices.Index(leaders, h.self)
+	for offset := 1; offset <= min(maxPassedCount+1, len(leaders)-1) && leastShare >= minLostShare; offset++ {
+		report := h.reports[leaders[(position+offset)%len(leaders)]]
+		if report == nil {
+			continue
+		}
+		if report.GetMaxShare() < leastShare/2 {
+			return true
+		}
+		leastShare = min(leastShare, report.GetMinShare())
+	}
+	return false
 }

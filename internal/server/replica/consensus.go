@@ -185,7 +185,7 @@ func (r *Replica) enterTerm(term uint64, leader int) {
 	r.leader, r.rounds = leader, roundTracer{environment: r.environment}
 	r.executor.DropUndecoded()
 	r.executor.DropLookahead()
-	r.slowHost.enterTerm(r.environment.GetElapsed())
+	r.slowHost.EnterTerm()
 	r.voter.EnterTerm()
 	r.rationales.author.EnterTerm()
 	r.mempool.EnterTerm(term)

@@ -160,7 +160,7 @@ type Replica struct {
 
 	safetyWriter *safetyWriter
 	rounds       roundTracer
-	slowHost     slowHostState
+	slowHost     *leadermonitor.Handover
 
 	leader int
 	// tickAt is the time of the earliest scheduled call of Tick, or 0.
@@ -185,7 +185,7 @@ func Start(config Config) (*Replica, error) {
 		return nil, statesync.ErrLaterEpoch
 	}
 	r := &Replica{config: config, leader: config.Log.Leaders[0]}
-	r.slowHost.handover = leadermonitor.NewHandover(config.Log.Committee.GetSize())
+	r.slowHost = leadermonitor.NewHandover(config.Self, config.Log.Committee.GetSize())
 	r.readLease.next.Store(&Confirmation{})
 	progress, err := r.restoreState()
 	if err != nil {
@@ -241,7 +241,9 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 	case *pb.PeerMessage_PingAnswer:
 		r.mempool.HandlePingAnswer(peer, body.PingAnswer)
 	case *pb.PeerMessage_LostTimeReport:
-		r.slowHost.handover.RecordReport(r.environment.GetElapsed(), peer, body.LostTimeReport.GetShare())
+		r.slowHost.RecordReport(peer, body.LostTimeReport)
+	case *pb.PeerMessage_HandoverPoll:
+		r.handleHandoverPoll(peer, body.HandoverPoll)
 	case *pb.PeerMessage_LoadReport:
 		r.ingress.HandleLoadReport(peer, body.LoadReport)
 	case *pb.PeerMessage_Probe:

@@ -1,39 +1,45 @@
 package replica
 
 import (
-	"time"
-
-	"github.com/pilgrim-cloud/declog/internal/protocol/leadermonitor"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// slowHostState connects a leadermonitor.Handover to the replica.
-type slowHostState struct {
-	handover     *leadermonitor.Handover
-	nextReportAt time.Duration
-}
+// This file connects a leadermonitor.Handover to the replica.
 
-// enterTerm makes the next report to the new leader due.
-func (s *slowHostState) enterTerm(now time.Duration) {
-	s.handover.EnterTerm(now)
-	s.nextReportAt = now
-}
-
-// checkLostTime makes a follower report the time that its host loses, and a leader resign for it while there is work.
+// checkLostTime records the time that the host loses. A leader with work polls for a better successor, and resigns.
 func (r *Replica) checkLostTime() {
-	if r.config.GetLostShare == nil || !r.IsParticipating() {
+	if r.config.GetLostShare == nil {
 		return
 	}
 	now, lostShare := r.environment.GetElapsed(), r.config.GetLostShare()
-	if r.leader == r.config.Self {
-		if r.HasUnfinalizedContent() && r.slowHost.handover.ShouldResign(now, lostShare) {
-			r.config.Logger.Warn("resigning, because this host loses more time than most", "lost_share", lostShare)
-			r.core.ResignTerm()
-		}
-	} else if leadermonitor.IsLossReportable(lostShare) && now >= r.slowHost.nextReportAt {
-		r.slowHost.nextReportAt = now + leadermonitor.LossReportInterval
-		report := &pb.PeerMessage_LostTimeReport{LostTimeReport: &pb.LostTimeReport{Share: lostShare}}
-		r.config.Network.Send(r.leader, runloop.LaneOrdering, &pb.PeerMessage{Body: report})
+	r.slowHost.RecordLoss(now, lostShare)
+	if r.leader != r.config.Self || !r.IsParticipating() || !r.HasUnfinalizedContent() {
+		return
+	}
+	if r.slowHost.ShouldResign(now, r.config.Log.Leaders) {
+		r.config.Logger.Warn("resigning, because this host loses more time than a successor's", "lost_share", lostShare)
+		r.core.ResignTerm()
+	} else if poll := r.slowHost.StartPoll(now); poll != nil {
+		r.broadcastHandoverPoll(poll)
+	}
+}
+
+func (r *Replica) broadcastHandoverPoll(poll *pb.HandoverPoll) {
+	body := &pb.PeerMessage_HandoverPoll{HandoverPoll: poll}
+	r.config.Network.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: body})
+}
+
+func (r *Replica) handleHandoverPoll(peer int, poll *pb.HandoverPoll) {
+	if r.leader == r.config.Self || !r.IsParticipating() {
+		return
+	}
+	mustRepeat, report := r.slowHost.HandlePoll(r.environment.GetElapsed(), peer, r.leader, poll)
+	if mustRepeat {
+		r.broadcastHandoverPoll(poll)
+	}
+	if report != nil {
+		body := &pb.PeerMessage_LostTimeReport{LostTimeReport: report}
+		r.config.Network.Send(r.leader, runloop.LaneOrdering, &pb.PeerMessage{Body: body})
 	}
 }

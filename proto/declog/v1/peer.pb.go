@@ -39,6 +39,7 @@ type PeerMessage struct {
 	//	*PeerMessage_Relayed
 	//	*PeerMessage_RelayGap
 	//	*PeerMessage_LostTimeReport
+	//	*PeerMessage_HandoverPoll
 	//	*PeerMessage_SyncRequest
 	//	*PeerMessage_SyncResponse
 	//	*PeerMessage_Archive
@@ -208,6 +209,15 @@ func (x *PeerMessage) GetLostTimeReport() *LostTimeReport {
 	return nil
 }
 
+func (x *PeerMessage) GetHandoverPoll() *HandoverPoll {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_HandoverPoll); ok {
+			return x.HandoverPoll
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetSyncRequest() *SyncRequest {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_SyncRequest); ok {
@@ -356,6 +366,10 @@ type PeerMessage_LostTimeReport struct {
 	LostTimeReport *LostTimeReport `protobuf:"bytes,48,opt,name=lost_time_report,json=lostTimeReport,proto3,oneof"`
 }
 
+type PeerMessage_HandoverPoll struct {
+	HandoverPoll *HandoverPoll `protobuf:"bytes,49,opt,name=handover_poll,json=handoverPoll,proto3,oneof"`
+}
+
 type PeerMessage_SyncRequest struct {
 	SyncRequest *SyncRequest `protobuf:"bytes,5,opt,name=sync_request,json=syncRequest,proto3,oneof"`
 }
@@ -421,6 +435,8 @@ func (*PeerMessage_Relayed) isPeerMessage_Body() {}
 func (*PeerMessage_RelayGap) isPeerMessage_Body() {}
 
 func (*PeerMessage_LostTimeReport) isPeerMessage_Body() {}
+
+func (*PeerMessage_HandoverPoll) isPeerMessage_Body() {}
 
 func (*PeerMessage_SyncRequest) isPeerMessage_Body() {}
 
@@ -576,17 +592,65 @@ func (x *RelayGap) GetRound() uint64 {
 	return 0
 }
 
-// LostTimeReport tells the leader for which share of the last seconds the sender's host has not run it.
-type LostTimeReport struct {
+// HandoverPoll is broadcast by a leader on a slow host, and then by each of its followers.
+type HandoverPoll struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Share         float64                `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandoverPoll) Reset() {
+	*x = HandoverPoll{}
+	mi := &file_declog_v1_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandoverPoll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandoverPoll) ProtoMessage() {}
+
+func (x *HandoverPoll) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandoverPoll.ProtoReflect.Descriptor instead.
+func (*HandoverPoll) Descriptor() ([]byte, []int) {
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HandoverPoll) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+// LostTimeReport tells the leader that the sender has its poll from a quorum.
+type LostTimeReport struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	PollId uint64                 `protobuf:"varint,2,opt,name=poll_id,json=pollId,proto3" json:"poll_id,omitempty"`
+	// The range of the share of the time in which the sender's host has not run it, over the last seconds.
+	MinShare      float64 `protobuf:"fixed64,3,opt,name=min_share,json=minShare,proto3" json:"min_share,omitempty"`
+	MaxShare      float64 `protobuf:"fixed64,4,opt,name=max_share,json=maxShare,proto3" json:"max_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LostTimeReport) Reset() {
 	*x = LostTimeReport{}
-	mi := &file_declog_v1_peer_proto_msgTypes[3]
+	mi := &file_declog_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +662,7 @@ func (x *LostTimeReport) String() string {
 func (*LostTimeReport) ProtoMessage() {}
 
 func (x *LostTimeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[3]
+	mi := &file_declog_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,12 +675,26 @@ func (x *LostTimeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostTimeReport.ProtoReflect.Descriptor instead.
 func (*LostTimeReport) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *LostTimeReport) GetShare() float64 {
+func (x *LostTimeReport) GetPollId() uint64 {
 	if x != nil {
-		return x.Share
+		return x.PollId
+	}
+	return 0
+}
+
+func (x *LostTimeReport) GetMinShare() float64 {
+	if x != nil {
+		return x.MinShare
+	}
+	return 0
+}
+
+func (x *LostTimeReport) GetMaxShare() float64 {
+	if x != nil {
+		return x.MaxShare
 	}
 	return 0
 }
@@ -634,7 +712,7 @@ type ConfigurationPoll struct {
 
 func (x *ConfigurationPoll) Reset() {
 	*x = ConfigurationPoll{}
-	mi := &file_declog_v1_peer_proto_msgTypes[4]
+	mi := &file_declog_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +724,7 @@ func (x *ConfigurationPoll) String() string {
 func (*ConfigurationPoll) ProtoMessage() {}
 
 func (x *ConfigurationPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[4]
+	mi := &file_declog_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +737,7 @@ func (x *ConfigurationPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationPoll.ProtoReflect.Descriptor instead.
 func (*ConfigurationPoll) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ConfigurationPoll) GetPollId() uint64 {
@@ -685,7 +763,7 @@ type HandoverReport struct {
 
 func (x *HandoverReport) Reset() {
 	*x = HandoverReport{}
-	mi := &file_declog_v1_peer_proto_msgTypes[5]
+	mi := &file_declog_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +775,7 @@ func (x *HandoverReport) String() string {
 func (*HandoverReport) ProtoMessage() {}
 
 func (x *HandoverReport) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[5]
+	mi := &file_declog_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +788,7 @@ func (x *HandoverReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoverReport.ProtoReflect.Descriptor instead.
 func (*HandoverReport) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 // SyncRequest asks for state that the sender lacks or found corrupt.
@@ -732,7 +810,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[6]
+	mi := &file_declog_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +822,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[6]
+	mi := &file_declog_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +835,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SyncRequest) GetRequestId() uint64 {
@@ -881,7 +959,7 @@ type SnapshotRefusal struct {
 
 func (x *SnapshotRefusal) Reset() {
 	*x = SnapshotRefusal{}
-	mi := &file_declog_v1_peer_proto_msgTypes[7]
+	mi := &file_declog_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +971,7 @@ func (x *SnapshotRefusal) String() string {
 func (*SnapshotRefusal) ProtoMessage() {}
 
 func (x *SnapshotRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[7]
+	mi := &file_declog_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +984,7 @@ func (x *SnapshotRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRefusal.ProtoReflect.Descriptor instead.
 func (*SnapshotRefusal) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotRefusal) GetIsForked() bool {
@@ -928,7 +1006,7 @@ type EpochDeliveryRequest struct {
 
 func (x *EpochDeliveryRequest) Reset() {
 	*x = EpochDeliveryRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[8]
+	mi := &file_declog_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1018,7 @@ func (x *EpochDeliveryRequest) String() string {
 func (*EpochDeliveryRequest) ProtoMessage() {}
 
 func (x *EpochDeliveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[8]
+	mi := &file_declog_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1031,7 @@ func (x *EpochDeliveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochDeliveryRequest.ProtoReflect.Descriptor instead.
 func (*EpochDeliveryRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EpochDeliveryRequest) GetKnownEpoch() uint64 {
@@ -980,7 +1058,7 @@ type SnapshotPartsRequest struct {
 
 func (x *SnapshotPartsRequest) Reset() {
 	*x = SnapshotPartsRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[9]
+	mi := &file_declog_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1070,7 @@ func (x *SnapshotPartsRequest) String() string {
 func (*SnapshotPartsRequest) ProtoMessage() {}
 
 func (x *SnapshotPartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[9]
+	mi := &file_declog_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1083,7 @@ func (x *SnapshotPartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPartsRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotPartsRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotPartsRequest) GetSnapshotHeight() uint64 {
@@ -1034,7 +1112,7 @@ type EntryRangeRequest struct {
 
 func (x *EntryRangeRequest) Reset() {
 	*x = EntryRangeRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[10]
+	mi := &file_declog_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1124,7 @@ func (x *EntryRangeRequest) String() string {
 func (*EntryRangeRequest) ProtoMessage() {}
 
 func (x *EntryRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[10]
+	mi := &file_declog_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1137,7 @@ func (x *EntryRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRangeRequest.ProtoReflect.Descriptor instead.
 func (*EntryRangeRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EntryRangeRequest) GetFirstIndex() uint64 {
@@ -1094,7 +1172,7 @@ type BlockRangeRequest struct {
 
 func (x *BlockRangeRequest) Reset() {
 	*x = BlockRangeRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[11]
+	mi := &file_declog_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1184,7 @@ func (x *BlockRangeRequest) String() string {
 func (*BlockRangeRequest) ProtoMessage() {}
 
 func (x *BlockRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[11]
+	mi := &file_declog_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1197,7 @@ func (x *BlockRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRangeRequest.ProtoReflect.Descriptor instead.
 func (*BlockRangeRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BlockRangeRequest) GetLastHeight() uint64 {
@@ -1152,7 +1230,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_declog_v1_peer_proto_msgTypes[12]
+	mi := &file_declog_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1242,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[12]
+	mi := &file_declog_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1255,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SyncResponse) GetRequestId() uint64 {
@@ -1233,7 +1311,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_declog_v1_peer_proto_msgTypes[13]
+	mi := &file_declog_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1323,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[13]
+	mi := &file_declog_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1336,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotOffer) GetHeight() uint64 {
@@ -1290,7 +1368,7 @@ type EntryRange struct {
 
 func (x *EntryRange) Reset() {
 	*x = EntryRange{}
-	mi := &file_declog_v1_peer_proto_msgTypes[14]
+	mi := &file_declog_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1380,7 @@ func (x *EntryRange) String() string {
 func (*EntryRange) ProtoMessage() {}
 
 func (x *EntryRange) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[14]
+	mi := &file_declog_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1393,7 @@ func (x *EntryRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRange.ProtoReflect.Descriptor instead.
 func (*EntryRange) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EntryRange) GetFirstIndex() uint64 {
@@ -1350,7 +1428,7 @@ var File_declog_v1_peer_proto protoreflect.FileDescriptor
 
 const file_declog_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\x1a\x19declog/v1/rationale.proto\"\x9c\v\n" +
+	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\x1a\x19declog/v1/rationale.proto\"\xdc\v\n" +
 	"\vPeerMessage\x12;\n" +
 	"\tconsensus\x18\x01 \x01(\v2\x1b.declog.v1.ConsensusMessageH\x00R\tconsensus\x128\n" +
 	"\bevidence\x18\x02 \x01(\v2\x1a.declog.v1.EvidenceMessageH\x00R\bevidence\x121\n" +
@@ -1365,7 +1443,8 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\x14abbreviated_proposal\x18- \x01(\v2\x1e.declog.v1.AbbreviatedProposalH\x00R\x13abbreviatedProposal\x125\n" +
 	"\arelayed\x18. \x01(\v2\x19.declog.v1.RelayedMessageH\x00R\arelayed\x122\n" +
 	"\trelay_gap\x18/ \x01(\v2\x13.declog.v1.RelayGapH\x00R\brelayGap\x12E\n" +
-	"\x10lost_time_report\x180 \x01(\v2\x19.declog.v1.LostTimeReportH\x00R\x0elostTimeReport\x12;\n" +
+	"\x10lost_time_report\x180 \x01(\v2\x19.declog.v1.LostTimeReportH\x00R\x0elostTimeReport\x12>\n" +
+	"\rhandover_poll\x181 \x01(\v2\x17.declog.v1.HandoverPollH\x00R\fhandoverPoll\x12;\n" +
 	"\fsync_request\x18\x05 \x01(\v2\x16.declog.v1.SyncRequestH\x00R\vsyncRequest\x12>\n" +
 	"\rsync_response\x18\x06 \x01(\v2\x17.declog.v1.SyncResponseH\x00R\fsyncResponse\x125\n" +
 	"\aarchive\x18\n" +
@@ -1387,9 +1466,13 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\"4\n" +
 	"\bRelayGap\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"&\n" +
-	"\x0eLostTimeReport\x12\x14\n" +
-	"\x05share\x18\x01 \x01(\x01R\x05share\"H\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\x1e\n" +
+	"\fHandoverPoll\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"p\n" +
+	"\x0eLostTimeReport\x12\x17\n" +
+	"\apoll_id\x18\x02 \x01(\x04R\x06pollId\x12\x1b\n" +
+	"\tmin_share\x18\x03 \x01(\x01R\bminShare\x12\x1b\n" +
+	"\tmax_share\x18\x04 \x01(\x01R\bmaxShareJ\x04\b\x01\x10\x02R\x05share\"H\n" +
 	"\x11ConfigurationPoll\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x10\n" +
@@ -1457,80 +1540,82 @@ func file_declog_v1_peer_proto_rawDescGZIP() []byte {
 	return file_declog_v1_peer_proto_rawDescData
 }
 
-var file_declog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_declog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_declog_v1_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),              // 0: declog.v1.PeerMessage
 	(*RelayedMessage)(nil),           // 1: declog.v1.RelayedMessage
 	(*RelayGap)(nil),                 // 2: declog.v1.RelayGap
-	(*LostTimeReport)(nil),           // 3: declog.v1.LostTimeReport
-	(*ConfigurationPoll)(nil),        // 4: declog.v1.ConfigurationPoll
-	(*HandoverReport)(nil),           // 5: declog.v1.HandoverReport
-	(*SyncRequest)(nil),              // 6: declog.v1.SyncRequest
-	(*SnapshotRefusal)(nil),          // 7: declog.v1.SnapshotRefusal
-	(*EpochDeliveryRequest)(nil),     // 8: declog.v1.EpochDeliveryRequest
-	(*SnapshotPartsRequest)(nil),     // 9: declog.v1.SnapshotPartsRequest
-	(*EntryRangeRequest)(nil),        // 10: declog.v1.EntryRangeRequest
-	(*BlockRangeRequest)(nil),        // 11: declog.v1.BlockRangeRequest
-	(*SyncResponse)(nil),             // 12: declog.v1.SyncResponse
-	(*SnapshotOffer)(nil),            // 13: declog.v1.SnapshotOffer
-	(*EntryRange)(nil),               // 14: declog.v1.EntryRange
-	(*ConsensusMessage)(nil),         // 15: declog.v1.ConsensusMessage
-	(*EvidenceMessage)(nil),          // 16: declog.v1.EvidenceMessage
-	(*SignedBallot)(nil),             // 17: declog.v1.SignedBallot
-	(*BallotOffer)(nil),              // 18: declog.v1.BallotOffer
-	(*BallotReference)(nil),          // 19: declog.v1.BallotReference
-	(*Ping)(nil),                     // 20: declog.v1.Ping
-	(*PayloadPart)(nil),              // 21: declog.v1.PayloadPart
-	(*AbbreviatedProposal)(nil),      // 22: declog.v1.AbbreviatedProposal
-	(*ArchiveMessage)(nil),           // 23: declog.v1.ArchiveMessage
-	(*RationaleMessage)(nil),         // 24: declog.v1.RationaleMessage
-	(*Probe)(nil),                    // 25: declog.v1.Probe
-	(*ProbeAnswer)(nil),              // 26: declog.v1.ProbeAnswer
-	(*LoadReport)(nil),               // 27: declog.v1.LoadReport
-	(*ProveConsistencyRequest)(nil),  // 28: declog.v1.ProveConsistencyRequest
-	(*QuorumCertificate)(nil),        // 29: declog.v1.QuorumCertificate
-	(*Block)(nil),                    // 30: declog.v1.Block
-	(*ProveConsistencyResponse)(nil), // 31: declog.v1.ProveConsistencyResponse
+	(*HandoverPoll)(nil),             // 3: declog.v1.HandoverPoll
+	(*LostTimeReport)(nil),           // 4: declog.v1.LostTimeReport
+	(*ConfigurationPoll)(nil),        // 5: declog.v1.ConfigurationPoll
+	(*HandoverReport)(nil),           // 6: declog.v1.HandoverReport
+	(*SyncRequest)(nil),              // 7: declog.v1.SyncRequest
+	(*SnapshotRefusal)(nil),          // 8: declog.v1.SnapshotRefusal
+	(*EpochDeliveryRequest)(nil),     // 9: declog.v1.EpochDeliveryRequest
+	(*SnapshotPartsRequest)(nil),     // 10: declog.v1.SnapshotPartsRequest
+	(*EntryRangeRequest)(nil),        // 11: declog.v1.EntryRangeRequest
+	(*BlockRangeRequest)(nil),        // 12: declog.v1.BlockRangeRequest
+	(*SyncResponse)(nil),             // 13: declog.v1.SyncResponse
+	(*SnapshotOffer)(nil),            // 14: declog.v1.SnapshotOffer
+	(*EntryRange)(nil),               // 15: declog.v1.EntryRange
+	(*ConsensusMessage)(nil),         // 16: declog.v1.ConsensusMessage
+	(*EvidenceMessage)(nil),          // 17: declog.v1.EvidenceMessage
+	(*SignedBallot)(nil),             // 18: declog.v1.SignedBallot
+	(*BallotOffer)(nil),              // 19: declog.v1.BallotOffer
+	(*BallotReference)(nil),          // 20: declog.v1.BallotReference
+	(*Ping)(nil),                     // 21: declog.v1.Ping
+	(*PayloadPart)(nil),              // 22: declog.v1.PayloadPart
+	(*AbbreviatedProposal)(nil),      // 23: declog.v1.AbbreviatedProposal
+	(*ArchiveMessage)(nil),           // 24: declog.v1.ArchiveMessage
+	(*RationaleMessage)(nil),         // 25: declog.v1.RationaleMessage
+	(*Probe)(nil),                    // 26: declog.v1.Probe
+	(*ProbeAnswer)(nil),              // 27: declog.v1.ProbeAnswer
+	(*LoadReport)(nil),               // 28: declog.v1.LoadReport
+	(*ProveConsistencyRequest)(nil),  // 29: declog.v1.ProveConsistencyRequest
+	(*QuorumCertificate)(nil),        // 30: declog.v1.QuorumCertificate
+	(*Block)(nil),                    // 31: declog.v1.Block
+	(*ProveConsistencyResponse)(nil), // 32: declog.v1.ProveConsistencyResponse
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
-	15, // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
-	16, // 1: declog.v1.PeerMessage.evidence:type_name -> declog.v1.EvidenceMessage
-	17, // 2: declog.v1.PeerMessage.ballot:type_name -> declog.v1.SignedBallot
-	17, // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
-	18, // 4: declog.v1.PeerMessage.ballot_offer:type_name -> declog.v1.BallotOffer
-	19, // 5: declog.v1.PeerMessage.ballot_request:type_name -> declog.v1.BallotReference
-	20, // 6: declog.v1.PeerMessage.ping:type_name -> declog.v1.Ping
-	20, // 7: declog.v1.PeerMessage.ping_answer:type_name -> declog.v1.Ping
-	21, // 8: declog.v1.PeerMessage.payload_part:type_name -> declog.v1.PayloadPart
-	22, // 9: declog.v1.PeerMessage.abbreviated_proposal:type_name -> declog.v1.AbbreviatedProposal
+	16, // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
+	17, // 1: declog.v1.PeerMessage.evidence:type_name -> declog.v1.EvidenceMessage
+	18, // 2: declog.v1.PeerMessage.ballot:type_name -> declog.v1.SignedBallot
+	18, // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
+	19, // 4: declog.v1.PeerMessage.ballot_offer:type_name -> declog.v1.BallotOffer
+	20, // 5: declog.v1.PeerMessage.ballot_request:type_name -> declog.v1.BallotReference
+	21, // 6: declog.v1.PeerMessage.ping:type_name -> declog.v1.Ping
+	21, // 7: declog.v1.PeerMessage.ping_answer:type_name -> declog.v1.Ping
+	22, // 8: declog.v1.PeerMessage.payload_part:type_name -> declog.v1.PayloadPart
+	23, // 9: declog.v1.PeerMessage.abbreviated_proposal:type_name -> declog.v1.AbbreviatedProposal
 	1,  // 10: declog.v1.PeerMessage.relayed:type_name -> declog.v1.RelayedMessage
 	2,  // 11: declog.v1.PeerMessage.relay_gap:type_name -> declog.v1.RelayGap
-	3,  // 12: declog.v1.PeerMessage.lost_time_report:type_name -> declog.v1.LostTimeReport
-	6,  // 13: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
-	12, // 14: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
-	23, // 15: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
-	24, // 16: declog.v1.PeerMessage.rationale:type_name -> declog.v1.RationaleMessage
-	25, // 17: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
-	26, // 18: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
-	27, // 19: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
-	5,  // 20: declog.v1.PeerMessage.handover_report:type_name -> declog.v1.HandoverReport
-	4,  // 21: declog.v1.PeerMessage.configuration_poll:type_name -> declog.v1.ConfigurationPoll
-	4,  // 22: declog.v1.PeerMessage.configuration_answer:type_name -> declog.v1.ConfigurationPoll
-	9,  // 23: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
-	10, // 24: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
-	11, // 25: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
-	28, // 26: declog.v1.SyncRequest.consistency:type_name -> declog.v1.ProveConsistencyRequest
-	7,  // 27: declog.v1.SyncRequest.snapshot_refusal:type_name -> declog.v1.SnapshotRefusal
-	29, // 28: declog.v1.SyncRequest.fork_certificate:type_name -> declog.v1.QuorumCertificate
-	14, // 29: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	30, // 30: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	13, // 31: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
-	31, // 32: declog.v1.SyncResponse.consistency:type_name -> declog.v1.ProveConsistencyResponse
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	4,  // 12: declog.v1.PeerMessage.lost_time_report:type_name -> declog.v1.LostTimeReport
+	3,  // 13: declog.v1.PeerMessage.handover_poll:type_name -> declog.v1.HandoverPoll
+	7,  // 14: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
+	13, // 15: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
+	24, // 16: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
+	25, // 17: declog.v1.PeerMessage.rationale:type_name -> declog.v1.RationaleMessage
+	26, // 18: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
+	27, // 19: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
+	28, // 20: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
+	6,  // 21: declog.v1.PeerMessage.handover_report:type_name -> declog.v1.HandoverReport
+	5,  // 22: declog.v1.PeerMessage.configuration_poll:type_name -> declog.v1.ConfigurationPoll
+	5,  // 23: declog.v1.PeerMessage.configuration_answer:type_name -> declog.v1.ConfigurationPoll
+	10, // 24: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
+	11, // 25: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
+	12, // 26: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
+	29, // 27: declog.v1.SyncRequest.consistency:type_name -> declog.v1.ProveConsistencyRequest
+	8,  // 28: declog.v1.SyncRequest.snapshot_refusal:type_name -> declog.v1.SnapshotRefusal
+	30, // 29: declog.v1.SyncRequest.fork_certificate:type_name -> declog.v1.QuorumCertificate
+	15, // 30: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	31, // 31: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	14, // 32: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
+	32, // 33: declog.v1.SyncResponse.consistency:type_name -> declog.v1.ProveConsistencyResponse
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -1561,6 +1646,7 @@ func file_declog_v1_peer_proto_init() {
 		(*PeerMessage_Relayed)(nil),
 		(*PeerMessage_RelayGap)(nil),
 		(*PeerMessage_LostTimeReport)(nil),
+		(*PeerMessage_HandoverPoll)(nil),
 		(*PeerMessage_SyncRequest)(nil),
 		(*PeerMessage_SyncResponse)(nil),
 		(*PeerMessage_Archive)(nil),
@@ -1572,7 +1658,7 @@ func file_declog_v1_peer_proto_init() {
 		(*PeerMessage_ConfigurationPoll)(nil),
 		(*PeerMessage_ConfigurationAnswer)(nil),
 	}
-	file_declog_v1_peer_proto_msgTypes[6].OneofWrappers = []any{
+	file_declog_v1_peer_proto_msgTypes[7].OneofWrappers = []any{
 		(*SyncRequest_SnapshotParts)(nil),
 		(*SyncRequest_Entries)(nil),
 		(*SyncRequest_Blocks)(nil),
@@ -1586,7 +1672,7 @@ func file_declog_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_peer_proto_rawDesc), len(file_declog_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
