@@ -10,6 +10,8 @@ One machine has neither real links nor hosts that lose CPU time, and cannot carr
 2. Which functions of evidence, storage and transport take a validator's CPU time at full size?
 3. How far are the p50 and the p99 of version 6 from the limit on the same hosts, after each step, and what is the highest rate?
 4. Do relays, the leader's wait for spare votes, its execution ahead and its handover pay on hosts that differ?
+5. Where do the 9 ms between a leader and its followers pass, and which changes of scheduling shorten them?
+6. Do the hard cases hold at full size: slow judges, readers and gates, overload, faults, regions and larger committees?
 
 ## First set: release 0.5 and the limit with bursts
 
