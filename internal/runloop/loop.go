@@ -2,7 +2,6 @@ package runloop
 
 import (
 	"container/heap"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,7 +46,7 @@ func Start() *Loop { return StartWithClock(clock.StartStopwatch()) }
 // StartWithClock is Start with another source of GetElapsed, such as the fake clock of a test.
 func StartWithClock(getElapsed func() time.Duration) *Loop {
 	l := &Loop{getElapsed: getElapsed, wakeup: make(chan struct{}, 1), stopped: make(chan struct{}), observe: func(Interval, time.Duration) {}}
-	coreCount := runtime.GOMAXPROCS(0)
+	coreCount := GetCoreCount()
 	// Go polls the network promptly only on an idle core, so evidence must leave one to ordering.
 	l.pools[PoolEvidence] = startWorkerPool(l, max(coreCount-1, minEvidenceWorkers))
 	l.pools[PoolVerdict] = l.pools[PoolEvidence]

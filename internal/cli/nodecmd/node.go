@@ -3,13 +3,13 @@ package nodecmd
 import (
 	"cmp"
 	"log/slog"
-	"runtime"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/lab/simnode"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
 )
 
@@ -31,7 +31,7 @@ func NewNodeCommand(app *console.Application) *cobra.Command {
 				return err
 			}
 			config.IsReadOnly = isReadOnly
-			runtime.GOMAXPROCS(coreCount)
+			runloop.UseCores(coreCount)
 			config.OwnsProcess, config.CountDroppedLogRecords = true, app.CountDroppedLogRecords
 			return simnode.Run(command.Context(), config, vfs.Default, app.NewServiceLogger(logLevel))
 		},

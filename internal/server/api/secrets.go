@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"math"
-	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/secrets"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -36,7 +36,7 @@ func newScanScheduler(shortSlotCount int64) *scanScheduler {
 	s := &scanScheduler{
 		short: &scanQueue{slots: semaphore.NewWeighted(shortSlotCount), clientSlotCount: shortSlotCount / 2, maxWorkBytes: maxShortScanBytes, workerCount: 1},
 		long: &scanQueue{
-			slots: semaphore.NewWeighted(maxLongScans), clientSlotCount: 1, maxWorkBytes: math.MaxInt64, workerCount: runtime.GOMAXPROCS(0) / (maxLongScans + len(scanTierTimeouts) + 1),
+			slots: semaphore.NewWeighted(maxLongScans), clientSlotCount: 1, maxWorkBytes: math.MaxInt64, workerCount: runloop.GetCoreCount() / (maxLongScans + len(scanTierTimeouts) + 1),
 		},
 	}
 	s.tierSlots = append(s.tierSlots, s.long.slots)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/version"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -41,10 +41,10 @@ type service struct {
 
 func newService(config Config, barrier *readBarrier) *service {
 	return &service{
-		config: config, barrier: barrier, scans: newScanScheduler(int64(max(runtime.GOMAXPROCS(0), 2))),
+		config: config, barrier: barrier, scans: newScanScheduler(int64(max(runloop.GetCoreCount(), 2))),
 		calibrationSlot: semaphore.NewWeighted(1), caseOpener: judge.NewCaseOpener(config.Log.Parameters.GetMaxBundleBytes()),
 		configurations: newConfigurationCache(),
-		batchQueue:     &scanQueue{slots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))), clientSlotCount: 2},
+		batchQueue:     &scanQueue{slots: semaphore.NewWeighted(int64(max(runloop.GetCoreCount()/2, 1))), clientSlotCount: 2},
 	}
 }
 

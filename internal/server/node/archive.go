@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
@@ -51,7 +51,7 @@ func (c *ArchiveConfig) resolvePaths(baseDirectory string) {
 func (c *ArchiveConfig) getOptions() archive.Options {
 	return archive.Options{
 		ScrubInterval: time.Duration(c.ScrubIntervalSeconds) * time.Second, ScrubRate: c.ScrubBytesPerSecond, RepairRate: c.RepairBytesPerSecond,
-		RepairCoreCount: runtime.GOMAXPROCS(0) / 4, IgnoresUnconfirmedRedactions: c.IgnoreUnconfirmedRedactions,
+		RepairCoreCount: runloop.GetCoreCount() / 4, IgnoresUnconfirmedRedactions: c.IgnoreUnconfirmedRedactions,
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -110,7 +109,7 @@ func (n *node) runSession(ctx context.Context) error {
 	}
 	relay = blockstream.NewRelay(blockstream.RelayConfig{
 		Committee: n.log.Committee, Self: n.self, Signer: n.key, Scheduler: loop, Network: peerTransport,
-		GetRoundTrip: peerTransport.GetRoundTrip, SendsDirectly: runtime.GOMAXPROCS(0) == 1,
+		GetRoundTrip: peerTransport.GetRoundTrip, SendsDirectly: runloop.GetCoreCount() == 1,
 		SetBroadcastOrder: peerTransport.SetBroadcastOrder,
 	})
 
@@ -121,7 +120,7 @@ func (n *node) runSession(ctx context.Context) error {
 		Log: n.log, Self: n.self, Signer: n.key, Store: store, Recovered: recovered, Logger: n.logger,
 		Bucket: bucket, ArchiveOptions: n.config.Archive.getOptions(),
 		SafetyFile: safetyFile, WatermarkMemory: n.watermarkMemory, IsReadOnly: n.config.IsReadOnly,
-		Scheduler: loop, Network: relay, CoreCount: runtime.GOMAXPROCS(0), HasSingleCore: runtime.GOMAXPROCS(0) == 1,
+		Scheduler: loop, Network: relay, CoreCount: runloop.GetCoreCount(), HasSingleCore: runloop.GetCoreCount() == 1,
 		Preverifier: preverifier, GetLostShare: lostTime.getLostShare, InlinesSmallCuts: true,
 		GetRoundTrip: peerTransport.GetRoundTrip, IsReceivingBulk: peerTransport.IsReceivingBulk,
 		Fail: func(err error) {

@@ -79,7 +79,7 @@ type Config struct {
 	Preverifier *consensus.Preverifier
 	// InlinesSmallCuts is that of rationale.Config. Only the simulator clears it, to test batches at a light load.
 	InlinesSmallCuts bool
-	// CoreCount is GOMAXPROCS, or 0 in the simulator.
+	// CoreCount is runloop.GetCoreCount, or 0 in the simulator.
 	CoreCount int
 	// Nonce must differ on every start. It makes the replies to recovery queries fresh.
 	Nonce [32]byte
