@@ -24,7 +24,7 @@ func appendAscii85(decoded, run []byte) ([]byte, error) {
 
 // decodeAscii85 yields the archives and texts in Ascii85. Compact JSON consists of its symbols, so a run is only sampled for text.
 func decodeAscii85(text *indexedText, yield func(int, []byte) bool) {
-	if !containsAnyByte(text.bytes, rareAscii85Symbols) {
+	if text.hasProperties(lacksRareAscii85Symbols) {
 		return
 	}
 	text.visitRuns(ascii85Alphabet, func(offset int, run []byte) bool {

@@ -40,10 +40,17 @@ func readToken(line []byte, offset int) token {
 	}
 	found := token{byteRange{offset, offset}, columnMask}
 	for ; found.start > 0 && symbolMasks[line[found.start-1]]&columnMask != 0; found.start-- {
-		found.mask &= symbolMasks[line[found.start-1]]
+		found.mask &= uint8(symbolMasks[line[found.start-1]])
+	}
+	for ; found.end+blockBytes <= len(line); found.end += blockBytes {
+		mask := uint8(getBlockMask(line[found.end:]))
+		if mask&columnMask == 0 {
+			break
+		}
+		found.mask &= mask
 	}
 	for ; found.end < len(line) && symbolMasks[line[found.end]]&columnMask != 0; found.end++ {
-		found.mask &= symbolMasks[line[found.end]]
+		found.mask &= uint8(symbolMasks[line[found.end]])
 	}
 	return found
 }

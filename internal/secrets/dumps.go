@@ -9,14 +9,16 @@ import (
 	"strconv"
 )
 
+// rareSpaceFirstBytes begin, in UTF-8, the white space other than a space and the line breaks.
+const rareSpaceFirstBytes = "\t\v\f\xc2\xe1\xe2\xe3"
+
 // decodeHexDumps reads the output of xxd, hexdump and od, with any prefix on each line. It tries both byte orders.
 func decodeHexDumps(text *indexedText, yield func(int, []byte) bool) {
-	const spaceFirstBytes = " \t\v\f\xc2\xe1\xe2\xe3" // In UTF-8.
-	separators := spaceFirstBytes
-	if !containsAnyByte(text.bytes, separators[1:]) {
-		separators = separators[:1]
+	separators := " " + rareSpaceFirstBytes
+	if text.hasProperties(lacksRareSpaces) {
+		separators = " "
 	}
-	decodeDumps(text.bytes, yield, func(line []byte, previousGroupBytes int) ([]byte, int) {
+	decodeDumps(text, yield, func(line []byte, previousGroupBytes int) ([]byte, int) {
 		if previousGroupBytes == 0 && !mayHaveHexGroups(line, separators) {
 			return nil, 0
 		}
@@ -26,7 +28,7 @@ func decodeHexDumps(text *indexedText, yield func(int, []byte) bool) {
 
 // decodeOctalDumps reads the output of od without options, od -b and hexdump -o.
 func decodeOctalDumps(text *indexedText, yield func(int, []byte) bool) {
-	decodeDumps(text.bytes, yield, findOctalGroups)
+	decodeDumps(text, yield, findOctalGroups)
 }
 
 // findOctalGroups decodes the fields of 3, 6 or 11 octal digits that end line.
@@ -47,11 +49,11 @@ func findOctalGroups(line []byte, _ int) (data []byte, groupBytes int) {
 
 // decodeCharacterDumps reads the output of od -c and hexdump -c.
 func decodeCharacterDumps(text *indexedText, yield func(int, []byte) bool) {
-	decodeDumps(text.bytes, yield, findCharacterCells)
+	decodeDumps(text, yield, findCharacterCells)
 }
 
 // decodeDumps joins the data of consecutive lines. decodeLine gets the group size of the previous line, or 0.
-func decodeDumps(text []byte, yield func(int, []byte) bool, decodeLine func(line []byte, previousGroupBytes int) (data []byte, groupBytes int)) {
+func decodeDumps(text *indexedText, yield func(int, []byte) bool, decodeLine func(line []byte, previousGroupBytes int) (data []byte, groupBytes int)) {
 	var decoded []byte
 	var dumpOffset, lineStart, dumpGroupBytes int
 	finishDump := func() bool {
@@ -60,7 +62,7 @@ func decodeDumps(text []byte, yield func(int, []byte) bool, decodeLine func(line
 		}
 		return yield(dumpOffset, decoded) && (dumpGroupBytes == 1 || yield(dumpOffset, reverseGroups(decoded, dumpGroupBytes)))
 	}
-	for line := range splitLines(text) {
+	for line := range text.splitLines() {
 		data, groupBytes := decodeLine(line, dumpGroupBytes)
 		if groupBytes != dumpGroupBytes {
 			if !finishDump() {
@@ -74,13 +76,15 @@ func decodeDumps(text []byte, yield func(int, []byte) bool, decodeLine func(line
 }
 
 // splitLines also ends a line at a carriage return, which is what unescapeInPlace makes of a line feed.
-func splitLines(text []byte) iter.Seq[[]byte] {
+func (t *indexedText) splitLines() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for rest := range bytes.Lines(text) {
+		for rest := range bytes.Lines(t.bytes) {
 			for len(rest) > 0 {
 				end := len(rest)
-				if offset := bytes.IndexByte(rest, '\r'); offset >= 0 {
-					end = lineBreakAlphabet.findEnd(rest, offset)
+				if !t.hasProperties(lacksCarriageReturn) {
+					if offset := bytes.IndexByte(rest, '\r'); offset >= 0 {
+						end = lineBreakAlphabet.findEnd(rest, offset)
+					}
 				}
 				if !yield(rest[:end]) {
 					return

@@ -102,6 +102,9 @@ type runEncoding struct {
 }
 
 func (e runEncoding) decodeRuns(text *indexedText, yield func(int, []byte) bool) {
+	if e.alphabet == formValueAlphabet && text.hasProperties(lacksPercentSign) {
+		return
+	}
 	text.visitRuns(e.alphabet, func(offset int, run []byte) bool { return e.decodeRun(text, offset, run, yield) })
 }
 
@@ -122,7 +125,7 @@ func (e runEncoding) hasRequiredSymbol(text []byte) bool {
 
 func (e runEncoding) decodeRun(text *indexedText, offset int, run []byte, yield func(int, []byte) bool) bool {
 	// Digests are frequent, and 32 symbols of base64 are all hexadecimal with a probability below 2^-49.
-	if !e.hasRequiredSymbol(run) || e.alphabet == base64Alphabet && hexAlphabet.findEnd(run, 0) == len(run) {
+	if !e.hasRequiredSymbol(run) || e.alphabet == base64Alphabet && isHexadecimal(run) {
 		return true
 	}
 	for alignment := range e.alignmentCount {
@@ -192,12 +195,16 @@ func appendFormValue(decoded, run []byte) ([]byte, error) {
 
 // decodeQuotedPrintable joins the lines of an email that end in a soft line break.
 func decodeQuotedPrintable(text *indexedText, yield func(int, []byte) bool) {
+	if text.hasProperties(lacksEqualsSign) {
+		return
+	}
 	var start, end int
+	hasEscapedSign := bytes.Contains(text.bytes, []byte("=3D"))
 	for line := range bytes.Lines(text.bytes) {
 		if end += len(line); bytes.HasSuffix(bytes.TrimSpace(line), []byte("=")) {
 			continue
 		}
-		if end-start > len(line) || bytes.Contains(line, []byte("=3D")) {
+		if end-start > len(line) || hasEscapedSign && bytes.Contains(line, []byte("=3D")) {
 			if decoded, _ := io.ReadAll(quotedprintable.NewReader(bytes.NewReader(text.bytes[start:end]))); !yield(start, decoded) {
 				return
 			}

@@ -16,6 +16,9 @@ var colorSequence = regexp.MustCompile(`\x1b(?:\[[0-?]*[ -/]*[@-~]|\(B)`)
 // decodeBinaryEscapes yields each line in which an escape stands for a byte outside ASCII, such as a compressed body in a log.
 // unescapeInPlace keeps those escapes, and changes line feeds.
 func decodeBinaryEscapes(text *indexedText, yield func(int, []byte) bool) {
+	if text.hasProperties(lacksBackslash | lacksPercentSign) {
+		return
+	}
 	for _, syntax := range []escapeSyntax{{'\\', utf8.RuneSelf - 1}, {'\\', unicode.MaxLatin1}, {'%', 0}} {
 		if bytes.IndexByte(text.bytes, syntax.marker) < 0 {
 			continue
@@ -95,8 +98,6 @@ func parseEscape(text []byte) (value rune, isRune bool, length int) {
 	}
 	return rune(text[0]), false, 1
 }
-
-func mayHaveEscapes(text []byte) bool { return containsAnyByte(text, "\\%&\x1b") }
 
 func removeColorsInPlace(text []byte) []byte {
 	output := text[:0]

@@ -66,7 +66,7 @@ func (t *indexedText) visitGroups(visit runVisitor) {
 	var filters [len(groupEncodings)]groupFilter
 	var isActive [len(groupEncodings)]bool
 	for index, encoding := range groupEncodings {
-		isActive[index] = len(t.textRanges) > 0 && encoding.hasRequiredSymbol(t.bytes)
+		isActive[index] = len(t.textRanges) > 0 && t.hasRequiredSymbol(encoding)
 	}
 	for _, textRange := range t.textRanges {
 		clear(filters[:])
@@ -90,8 +90,12 @@ func (t *indexedText) visitGroups(visit runVisitor) {
 // visitEqualGroups examines the filter's sequence of equally wide groups, and returns false once visit does.
 func (t *indexedText) visitEqualGroups(e *runEncoding, filter *groupFilter, textRange byteRange, visit runVisitor) bool {
 	a := e.alphabet
-	previous := t.findPreviousGroup(a, textRange.start, filter.sequenceStart)
 	first := byteRange{filter.sequenceStart, filter.sequenceStart + filter.width}
+	if filter.symbolCount == filter.width && t.isIsolated(a, first, textRange) {
+		filter.examinedEnd = first.end
+		return true
+	}
+	previous := t.findPreviousGroup(a, textRange.start, filter.sequenceStart)
 	for first.getWidth() == filter.width {
 		last, next := first, t.findGroup(a, first.end, textRange.end)
 		for next.getWidth() == first.getWidth() && isSeparator(t.bytes[last.end:next.start]) {
@@ -106,6 +110,17 @@ func (t *indexedText) visitEqualGroups(e *runEncoding, filter *groupFilter, text
 	}
 	filter.examinedEnd = previous.end
 	return true
+}
+
+// isIsolated reports whether joinGroups would reject group, as it does a digest in JSON: neither gap is plain,
+// and the next group has another width. It may miss such a group.
+func (t *indexedText) isIsolated(a *alphabet, group, textRange byteRange) bool {
+	if group.start-2 < textRange.start || group.end+2 > textRange.end {
+		return false
+	}
+	isPunctuation := func(offset int) bool { return t.bytes[offset] > ' ' && !a[t.bytes[offset]] }
+	return isPunctuation(group.start-2) && isPunctuation(group.start-1) && isPunctuation(group.end) &&
+		isPunctuation(group.end+1) && t.findGroup(a, group.end+2, textRange.end).getWidth() != group.getWidth()
 }
 
 // isSeparator reports whether gap has no padding and no symbol of base64, other than the prefix of a hexadecimal number.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -11,6 +12,7 @@ const (
 	// keywordPrefixBytes of a keyword select its bucket. A keyword may be one byte shorter.
 	keywordPrefixBytes = 3
 	keywordHashBits    = 15
+	caseBits           = 0x2020202020202020
 )
 
 // keywordIndex finds lower-case keywords in text of either case. Most offsets cost one lookup in a table that fits the CPU's cache,
@@ -26,6 +28,8 @@ type keywordIndex struct {
 type keyword struct {
 	text   string
 	number int
+	// prefixWord holds up to 8 bytes of text with their case bits set, and prefixMask selects them.
+	prefixWord, prefixMask uint64
 }
 
 // keywordMatch is an occurrence of a keyword, whose last byte is at lastOffset.
@@ -36,24 +40,28 @@ type keywordMatch struct {
 
 // hashKeywordPrefix ignores the case of letters, and all but the low keywordPrefixBytes of the little-endian word.
 func hashKeywordPrefix(word uint32) uint32 {
-	const caseBits, goldenRatio = 0x20202020, 0x9e3779b1
-	return (word | caseBits) << (32 - 8*keywordPrefixBytes) * goldenRatio >> (32 - keywordHashBits)
+	const goldenRatio = 0x9e3779b1
+	return (word | caseBits>>32) << (32 - 8*keywordPrefixBytes) * goldenRatio >> (32 - keywordHashBits)
 }
 
-// loadPaddedWord appends zeros to a text of fewer than 4 bytes.
-func loadPaddedWord(text []byte) uint32 {
-	var word [4]byte
+// loadPaddedWord appends zeros to a text of fewer than 8 bytes.
+func loadPaddedWord(text []byte) uint64 {
+	if len(text) >= 8 {
+		return binary.LittleEndian.Uint64(text)
+	}
+	var word [8]byte
 	copy(word[:], text)
-	return binary.LittleEndian.Uint32(word[:])
+	return binary.LittleEndian.Uint64(word[:])
 }
 
 func (k *keywordIndex) addKeyword(text string, keywordNumber int) {
 	if len(text) < keywordPrefixBytes-1 {
 		panic("embedded secret rules: keyword " + text + " is too short")
 	}
-	added := &keyword{text, keywordNumber}
+	prefixMask := uint64(math.MaxUint64) >> (64 - 8*min(len(text), 8))
+	added := &keyword{text, keywordNumber, (loadPaddedWord([]byte(text)) | caseBits) & prefixMask, prefixMask}
 	for nextByte := range 256 {
-		hash, mask := hashKeywordPrefix(loadPaddedWord(append([]byte(text), byte(nextByte)))), uint16(math.MaxUint16)
+		hash, mask := hashKeywordPrefix(uint32(loadPaddedWord(append([]byte(text), byte(nextByte))))), uint16(math.MaxUint16)
 		if len(text) > keywordPrefixBytes {
 			mask = 1 << (text[keywordPrefixBytes] & 15)
 		}
@@ -74,14 +82,18 @@ func (k *keywordIndex) addKeyword(text string, keywordNumber int) {
 
 // findKeywords returns all occurrences, in the order of their ends.
 func (k *keywordIndex) findKeywords(text []byte) (matches []keywordMatch) {
-	for rest := k.skipToCandidate(text); len(rest) > 0; rest = k.skipToCandidate(rest[1:]) {
-		number := k.bucketNumbers[hashKeywordPrefix(loadPaddedWord(rest))]
-		if number == 0 {
-			continue
-		}
-		for _, candidate := range k.buckets[number-1] {
-			if hasFoldedPrefix(rest, candidate.text) {
-				matches = append(matches, keywordMatch{candidate, len(text) - len(rest) + len(candidate.text) - 1})
+	for offset := 0; offset < len(text); offset += wordBits {
+		for candidates := k.findCandidates(text[offset:]); candidates != 0; candidates &= candidates - 1 {
+			start := offset + bits.TrailingZeros64(candidates)
+			word := loadPaddedWord(text[start:]) | caseBits
+			number := k.bucketNumbers[hashKeywordPrefix(uint32(word))]
+			if number == 0 {
+				continue
+			}
+			for _, candidate := range k.buckets[number-1] {
+				if word&candidate.prefixMask == candidate.prefixWord && hasFoldedPrefix(text[start:], candidate.text) {
+					matches = append(matches, keywordMatch{candidate, start + len(candidate.text) - 1})
+				}
 			}
 		}
 	}
@@ -89,20 +101,29 @@ func (k *keywordIndex) findKeywords(text []byte) (matches []keywordMatch) {
 	return matches
 }
 
-// skipToCandidate drops the start of text, until that can begin a keyword or fewer than 4 bytes remain.
-func (k *keywordIndex) skipToCandidate(text []byte) []byte {
-	testWord := func(word uint32) uint32 { return uint32(k.nextByteMasks[hashKeywordPrefix(word)]) >> (word >> 24 & 15) }
-	offset := 0
-	for ; offset+8 <= len(text); offset += 4 {
-		words := binary.LittleEndian.Uint64(text[offset : offset+8])
-		if (testWord(uint32(words))|testWord(uint32(words>>8))|testWord(uint32(words>>16))|testWord(uint32(words>>24)))&1 != 0 {
-			break
+// findCandidates returns a word whose bit n is set if text[n] can begin a keyword. It has no branch that depends on a byte.
+func (k *keywordIndex) findCandidates(text []byte) (candidates uint64) {
+	const windowBytes = wordBits + 4
+	validBits := uint64(math.MaxUint64) >> max(wordBits-len(text), 0)
+	if len(text) < windowBytes {
+		var padded [windowBytes]byte
+		copy(padded[:], text)
+		text = padded[:]
+	}
+	window := (*[windowBytes]byte)(text)
+	testWord := func(word uint32) uint64 {
+		if uint32(k.nextByteMasks[hashKeywordPrefix(word)])&(1<<(word>>24&15)) != 0 {
+			return 1
 		}
+		return 0
 	}
-	for offset+4 <= len(text) && testWord(binary.LittleEndian.Uint32(text[offset:]))&1 == 0 {
-		offset++
+	for offset := wordBits - 4; offset >= 0; offset -= 4 {
+		b := (*[8]byte)(window[offset:])
+		low := testWord(binary.LittleEndian.Uint32(b[0:])) + 2*testWord(binary.LittleEndian.Uint32(b[1:]))
+		high := testWord(binary.LittleEndian.Uint32(b[2:])) + 2*testWord(binary.LittleEndian.Uint32(b[3:]))
+		candidates = candidates<<4 + low + 4*high
 	}
-	return text[offset:]
+	return candidates & validBits
 }
 
 func hasFoldedPrefix(text []byte, lowerCasePrefix string) bool {

@@ -14,7 +14,7 @@ func FuzzKeywordIndexMatchesNaiveSearch(f *testing.F) {
 	for number, keyword := range keywords {
 		index.addKeyword(keyword, number)
 	}
-	for _, text := range []string{"", "e", "EY", "a SeCret_KEY", "\xffkeykey\"DATA\":s.", "secret\x7fkey s\x0e"} {
+	for _, text := range []string{"", "e", "EY", "a SeCret_KEY", "\xffkeykey\"DATA\":s.", "secret\x7fkey s\x0e", strings.Repeat("-Secret_Key s.ey ", 70)} {
 		f.Add([]byte(text))
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {

@@ -30,6 +30,8 @@ const (
 	minDistinctBytes = 8
 	// minCachedPartBytes bounds the size of cleanParts.
 	minCachedPartBytes = 256
+	// maxRetainedBufferBytes bounds the buffers that one decoder leaves to the next.
+	maxRetainedBufferBytes = 4 << 10
 	// maxEncodingDepth bounds nested archives and encodings. Only the work limit bounds nested escapes.
 	maxEncodingDepth = 5
 )
@@ -100,7 +102,7 @@ func (s *Scanner) scanContent(content []byte) error {
 }
 
 func (s *Scanner) scanFile(content []byte, depth int) error {
-	if err := s.addWork(len(content)); err != nil {
+	if err := s.addWork(len(content)); err != nil || len(content) == 0 { // Most streams that occur by chance are empty.
 		return err
 	}
 	if isBinaryPrivateKey(content) {
@@ -109,7 +111,7 @@ func (s *Scanner) scanFile(content []byte, depth int) error {
 	if err := s.scanMembers(content, depth); err != nil {
 		return err
 	}
-	if len(content) == 0 || content[0] < utf8.RuneSelf && bytes.IndexByte(content, 0) < 0 { // It has no byte order mark, and needs no copy.
+	if content[0] < utf8.RuneSelf && bytes.IndexByte(content, 0) < 0 { // It has no byte order mark, and needs no copy.
 		return s.scanText(content, depth, false)
 	}
 	text := bytes.NewBuffer(make([]byte, 0, len(content)+bytes.MinRead))
@@ -138,7 +140,8 @@ func (s *Scanner) scanText(text []byte, depth int, isCopy bool) error {
 		if err := s.matchRules(text); err != nil {
 			return err
 		}
-		if err := s.scanEncoded(text, depth); err != nil || !mayHaveEscapes(text) {
+		indexed := newIndexedText(text)
+		if err := s.scanEncoded(indexed, depth); err != nil || indexed.hasProperties(lacksBackslash|lacksPercentSign|lacksOtherEscapes) {
 			return err
 		}
 		if !isCopy {
@@ -171,7 +174,7 @@ func (s *Scanner) matchRules(text []byte) error {
 var digestLengths = []int{16, 20, 32, 48, 64}
 
 // scanEncoded reports a finding on the line where its encoded part starts.
-func (s *Scanner) scanEncoded(text []byte, depth int) (err error) {
+func (s *Scanner) scanEncoded(text *indexedText, depth int) (err error) {
 	scanPart := func(offset int, decoded []byte) bool {
 		if err = s.scanDecoded(decoded, depth); err == nil {
 			return true
@@ -179,15 +182,16 @@ func (s *Scanner) scanEncoded(text []byte, depth int) (err error) {
 		if finding, isFinding := errors.AsType[*Finding](err); isFinding {
 			finding.Line = 1
 		}
-		err = moveFinding(err, text[:offset])
+		err = moveFinding(err, text.bytes[:offset])
 		return false
 	}
-	indexed := newIndexedText(text)
 	for _, decode := range decoders { // They run sequentially, so that each depth holds one decoded copy.
-		if decode(indexed, scanPart); err != nil {
+		if decode(text, scanPart); err != nil {
 			break
 		}
-		indexed.symbols, indexed.decoded = nil, nil
+		if cap(text.symbols)+cap(text.decoded) > maxRetainedBufferBytes {
+			text.symbols, text.decoded = nil, nil
+		}
 	}
 	return err
 }
