@@ -233,7 +233,10 @@ func (c *Client) submitClaim(ctx context.Context, claim *pb.Claim) (*verify.Deci
 		}
 		return answer, c.verifier.CheckCommittee(answer.Certificate)
 	}
-	return execute(ctx, c.pool, operation[*verify.Decision]{send: send, hedgeDelay: baseHedgeDelay, first: c.pool.findConnectedIngress(), rankEndpoint: c.pool.rankIngress})
+	return execute(ctx, c.pool, operation[*verify.Decision]{
+		send: send, hedgeDelay: baseHedgeDelay, first: c.pool.findConnectedIngress(), rankEndpoint: c.pool.rankIngress,
+		usesFallbacks: true,
+	})
 }
 
 // findUnappliedClaim returns the entry that granted an earlier try of claim, or denial if there is none.

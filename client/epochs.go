@@ -30,6 +30,8 @@ type epochEndpoints struct {
 	endpoints []*endpoint
 	// rotation holds the endpoints in random order, because neighbors in a configuration tend to fail together.
 	rotation []*endpoint
+	// fallbacks is the result of listFallbacks.
+	fallbacks []*endpoint
 	// unusedAddresses is the result of listUnusedAddresses.
 	unusedAddresses []string
 	// byValidator holds the endpoints whose address is the api_address of a validator.
@@ -81,6 +83,7 @@ func (p *pool) rebuildEndpoints() error {
 	}
 	next.unusedAddresses = listUnusedAddresses(log, p.configured, next.endpoints)
 	interleaveZones(log, next.rotation)
+	next.fallbacks = p.listFallbacks(log, next.endpoints)
 	next.byValidator = map[uint32]*endpoint{}
 	for index, validator := range log.Validators {
 		if target := known[validator.GetApiAddress()]; slices.Contains(next.endpoints, target) {
@@ -88,11 +91,13 @@ func (p *pool) rebuildEndpoints() error {
 		}
 	}
 	next.steering = steering{hasSource: make(chan struct{}), hasHint: make(chan struct{})}
-	// At least two, so that a single stale validator does not hide an entry when f is 0.
-	next.agreementCount = min(max(log.ByzantineCount, 1)+1, len(next.endpoints))
+	next.agreementCount = min(countWitnesses(log), len(next.endpoints))
 	p.current.Store(next)
 	return nil
 }
+
+// countWitnesses returns f+1, and at least two, so that a single stale validator does not hide an entry when f is 0.
+func countWitnesses(log *genesis.Log) int { return max(log.ByzantineCount, 1) + 1 }
 
 // listAddresses prefers the address in probed to a validator's api_address.
 func listAddresses(log *genesis.Log, configured []string, probed map[serverKey]string) []string {

@@ -74,6 +74,8 @@ type operation[T any] struct {
 	rankEndpoint func(target *endpoint) int
 	// excluded lists endpoints that are not asked. It must not contain all.
 	excluded []*endpoint
+	// usesFallbacks lets the operation turn to unlisted members.
+	usesFallbacks bool
 	// agreementCount, if not 0, replaces the pool's.
 	agreementCount int
 	// confirmsInParallel asks the rest of the claim quorum at once after a first claim, because each claim takes some blocks.
@@ -317,8 +319,11 @@ func (e *execution[T]) sendRequest(ctx context.Context) {
 	inFlight := slices.Clone(e.inFlight)
 	target := e.first
 	if e.first = nil; target == nil {
+		target = e.selectFallback()
+	}
+	if target == nil {
 		target = e.siblings.selectEndpoint(e.pool, func(candidate *endpoint) int {
-			if !e.mayAsk(candidate) || slices.ContainsFunc(inFlight, func(pending *sentRequest) bool { return pending.target == candidate }) {
+			if !e.mayAsk(candidate) || e.isInFlight(candidate) {
 				return -1
 			}
 			if e.isInProgress && e.getDeadline != nil { // The validators that a liar has hinted could all report false progress.
@@ -340,6 +345,7 @@ func (e *execution[T]) sendRequest(ctx context.Context) {
 	requestCtx, started.responder = trackResponder(e.race.watchConnection(requestCtx, started))
 	e.inFlight = append(e.inFlight, started)
 	go func() {
+		growStack(0)
 		value, err := e.send(requestCtx, target, inFlight)
 		if err != nil {
 			e.siblings.releaseEndpoint(target)
@@ -383,6 +389,9 @@ func (e *execution[T]) recordFailure(failed *sentRequest, err error) (time.Durat
 	lowerBound, upperBound := minBackoff, maxBackoff
 	switch claim := findUnverifiedError(err); {
 	case claim != nil:
+		if target.isFallback { // A shorter list of endpoints lowers the count only for the listed ones.
+			e.agreementCount = countWitnesses(e.pool.verifier.GetLatestEpoch())
+		}
 		e.terminalErrors[target], e.claims[failed.responder.getKey()] = claim, claim
 		return 0, e.findFinalError()
 	case errors.Is(err, ErrVerification):
@@ -431,6 +440,10 @@ func (e *execution[T]) mayAsk(target *endpoint) bool {
 	return e.terminalErrors[target] == nil && !slices.Contains(e.excluded, target)
 }
 
+func (e *execution[T]) isInFlight(target *endpoint) bool {
+	return slices.ContainsFunc(e.inFlight, func(pending *sentRequest) bool { return pending.target == target })
+}
+
 // findFinalError returns a claim that enough distinct validators have made, or an error if no endpoint is left to ask.
 // Otherwise it returns nil.
 func (e *execution[T]) findFinalError() error {
@@ -453,7 +466,8 @@ func (e *execution[T]) findFinalError() error {
 		}
 	}
 	switch {
-	case slices.ContainsFunc(e.pool.listEndpoints(), e.mayAsk):
+	case slices.ContainsFunc(e.pool.listEndpoints(), e.mayAsk),
+		e.usesFallbacks && slices.ContainsFunc(e.pool.current.Load().fallbacks, e.mayAsk):
 		return nil
 	case verificationFailure != nil:
 		return verificationFailure

@@ -128,7 +128,7 @@ func (c *Client) collectLogSizes(ctx context.Context, request pageRequest, sizes
 // isVouchedFor reports whether more than f current validators prove that their logs extend checkpoint, however few the endpoints are.
 func (c *Client) isVouchedFor(ctx context.Context, checkpoint *pb.Checkpoint) bool {
 	request := pageRequest{position: logPosition{nextIndex: math.MaxInt64, checkpoint: checkpoint}, acceptsRetired: true}
-	getCount := func() int { return max(c.GetLatestEpoch().ByzantineCount, 1) + 1 }
+	getCount := func() int { return countWitnesses(c.GetLatestEpoch()) }
 	return len(c.pool.listEndpoints()) >= getCount() &&
 		collectAnswers(ctx, c.pool, &answerSet[logPage]{}, getCount, pageHedgeDelay, func(ctx context.Context, target *endpoint) (logPage, error) {
 			return c.requestPage(ctx, target, request)

@@ -21,6 +21,8 @@ import (
 
 type endpoint struct {
 	address string
+	// isFallback marks a member of the committee that the configuration does not list.
+	isFallback bool
 	// getService builds the stubs on first use, because they take 15 KB.
 	getService func() declogv1connect.DecisionServiceClient
 

@@ -203,7 +203,10 @@ func (p *pool) acquireIngress(ctx context.Context) *endpoint {
 		p.mutex.Lock()
 	}
 	now := time.Now()
-	selected := current.selectIngress(now)
+	selected := current.selectFallback(now, func(candidate *endpoint) int { return candidate.unstoredCount / batchSize })
+	if selected == nil {
+		selected = current.selectIngress(now)
+	}
 	if isSteered && p.unstoredCount >= batchSize && now.Sub(selected.usedAt) > connectionLifetime {
 		go fetchHint(ctx, selected) // The handshake then overlaps the scans of the burst.
 	}

@@ -105,6 +105,7 @@ func (c *Client) SubmitDetached(ctx context.Context, request Request) (signing.D
 
 // submitRequest selects the ingress before the scan, so that a new connection opens meanwhile.
 func (c *Client) submitRequest(ctx context.Context, request Request, detach bool) (signing.Digest, *verify.Decision, error) {
+	growStack(0)
 	s, err := c.prepareSubmission(request, detach)
 	if err != nil {
 		if err := request.scanForSecrets(ctx); err != nil { // The other error may quote the secret.
@@ -124,7 +125,7 @@ func (c *Client) submitRequest(ctx context.Context, request Request, detach bool
 		s.needsLookup.Store(isRepeated || s.bundle.GetSize() > maxUnaskedUploadBytes || c.pool.hasRefused(ingress))
 		return execute(ctx, c.pool, operation[*verify.Decision]{
 			send: s.send, first: ingress, hedgeDelay: getHedgeDelay(s.bundle.GetSize()),
-			getDeadline: c.pool.getPhaseDeadline, rankEndpoint: c.pool.rankIngress, budget: c.pool.budget,
+			getDeadline: c.pool.getPhaseDeadline, rankEndpoint: c.pool.rankIngress, budget: c.pool.budget, usesFallbacks: true,
 		})
 	}
 	var decision *verify.Decision

@@ -59,7 +59,8 @@ func TestLeakedConnectionsStopNoValidatorAndLockNoClientOut(t *testing.T) {
 		t.Cleanup(func() { _ = command.Wait() }) // The end of ctx kills it.
 	}
 	clientConfig := require.Value(client.ReadConfig(deployment.GetClientConfigPath()))
-	clientConfig.Endpoints = clientConfig.Endpoints[:1]
+	// An address that genesis lacks keeps the client from using other members.
+	clientConfig.Endpoints = []string{strings.Replace(clientConfig.Endpoints[0], "127.0.0.1", "localhost", 1)}
 	request := require.Value(client.ReadProposalFile(deployment.GetExamplePath("commit")))
 	checkCommit := func(idempotencyKey string) {
 		cluster := require.Value(client.Open(clientConfig))

@@ -63,7 +63,8 @@ func scrapeAfterExamples(t *testing.T) (requests []client.Request, metrics strin
 	url := enableMonitoring(t, deployment.GetNodeConfigPath(0))
 	config, err := client.ReadConfig(deployment.GetClientConfigPath())
 	require.NoError(t, err)
-	config.Endpoints = config.Endpoints[:1]
+	// An address that genesis lacks keeps the client from using other members.
+	config.Endpoints = []string{strings.Replace(config.Endpoints[0], "127.0.0.1", "localhost", 1)}
 	require.NoError(t, client.WriteConfig(deployment.GetClientConfigPath(), config))
 	c := startNodes(t, deployment, vfs.NewMem(), vfs.NewMem(), vfs.NewMem(), vfs.NewMem())
 	waitForResponse(t, url+"/readyz", http.StatusOK)
