@@ -38,6 +38,7 @@ func TestHistoryIsRecoverableFromTheAdoptedStoreOfALyingPredecessor(t *testing.T
 }
 
 func TestFalseHeightInAnAdoptedStoreDelaysNoSuccessor(t *testing.T) {
+	t.Parallel()
 	for name, isWatermark := range map[string]bool{"watermark": true, "shard": false} {
 		t.Run(name, func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
@@ -71,6 +72,7 @@ func TestFalseHeightInAnAdoptedStoreDelaysNoSuccessor(t *testing.T) {
 }
 
 func TestStatusNamesADepartedValidatorThatWasSilent(t *testing.T) {
+	t.Parallel()
 	for name, isSilent := range map[string]bool{"silent": true, "running": false} {
 		t.Run(name, func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {

@@ -18,6 +18,7 @@ import (
 // These tests bound what a behavior costs. TestByzantineLeader and the random runs check that it breaks no promise.
 
 func TestHarmfulLeaderIsReplaced(t *testing.T) {
+	t.Parallel()
 	for _, behavior := range []adversary.Behavior{adversary.SilentLeader, adversary.SlowLeader, adversary.CensoringLeader, adversary.ForgingLeader} {
 		t.Run(string(behavior), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
@@ -34,6 +35,7 @@ func TestHarmfulLeaderIsReplaced(t *testing.T) {
 }
 
 func TestByzantineFollowerCannotReplaceAnHonestLeader(t *testing.T) {
+	t.Parallel()
 	for _, behavior := range slices.Concat(floods, []adversary.Behavior{adversary.BadSignatures, adversary.FalseHeights, adversary.InconsistentShards, adversary.ForgedAttempts}) {
 		t.Run(string(behavior), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
@@ -53,6 +55,7 @@ func TestByzantineFollowerCannotReplaceAnHonestLeader(t *testing.T) {
 
 // TestCensoringLeadersCannotHideADissent has consecutive leaders omit the only lineage that rejects a harmful change.
 func TestCensoringLeadersCannotHideADissent(t *testing.T) {
+	t.Parallel()
 	for name, attack := range map[string]struct {
 		censorCount uint64
 		// tenure, if not 0, is the time after which each leader resigns, before any ballot is overdue.

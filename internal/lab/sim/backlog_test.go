@@ -38,6 +38,7 @@ func (s *simulation) checkDiskDuringBacklog(hotBytes uint64, isRestarted bool) e
 }
 
 func TestBacklogKeepsTheDiskWithinTheHotWindow(t *testing.T) {
+	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
 		t.Run(fmt.Sprint("isRestarted=", isRestarted), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {

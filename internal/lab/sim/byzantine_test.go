@@ -39,6 +39,7 @@ func (s *simulation) drawBehaviors() []adversary.Behavior {
 
 // TestByzantineLeader gives each behavior to the leader, which is also the ingress of each kind of case.
 func TestByzantineLeader(t *testing.T) {
+	t.Parallel()
 	for _, behavior := range adversary.ListBehaviors() {
 		if behavior == adversary.LyingServer {
 			continue
@@ -77,6 +78,7 @@ func TestUnconfirmedCitationsDoNotCount(t *testing.T) {
 
 // TestFaultyLeadersInARow heals a partition into the terms of f Byzantine leaders.
 func TestFaultyLeadersInARow(t *testing.T) {
+	t.Parallel()
 	for _, behavior := range []adversary.Behavior{adversary.SilentLeader, adversary.SlowLeader} {
 		t.Run(string(behavior), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {

@@ -14,6 +14,7 @@ import (
 
 // Three of four validators are rolled back with all their files. The fourth returns when they serve it only a snapshot.
 func TestHolderOfTheFirstHistoryInstallsNoSnapshotOfTheSecond(t *testing.T) {
+	t.Parallel()
 	const lostCount = 2
 	for _, second := range []struct{ entryCount, epochCount int }{{lostCount - 1, 1}, {lostCount, 1}, {lostCount + 3, 1}, {lostCount, 2}} {
 		t.Run(fmt.Sprintf("%d entries in %d epochs", second.entryCount, second.epochCount), func(t *testing.T) {

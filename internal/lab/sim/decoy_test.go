@@ -59,6 +59,7 @@ func (leader *node) proposeDecoys(victims []*node, shiftsPositions bool) {
 
 // TestVictimsOfDecoyBlocksAreCounted deceives t validators, too few to end the term and too many to commit without.
 func TestVictimsOfDecoyBlocksAreCounted(t *testing.T) {
+	t.Parallel()
 	for name, shiftsPositions := range map[string]bool{"appended decoys": false, "shifted positions": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *simulation) {

@@ -135,6 +135,7 @@ func TestBacklogOfSlowBundlesDelaysVotesBriefly(t *testing.T) {
 
 // The time without an ordering quorum does not count toward a timeout.
 func TestVotesKeepTheirRationalesAcrossALossOfTheQuorum(t *testing.T) {
+	t.Parallel()
 	for _, durationMs := range []int{300, 500, 700, 1000, 2000, 3000, 3500, 4100, 5100, 6100, 7100, 20_000} { // The heal falls into different phases of the timers.
 		duration := time.Duration(durationMs) * time.Millisecond
 		t.Run(duration.String(), func(t *testing.T) {
@@ -168,6 +169,7 @@ func TestSlowRoundsPutNoTextsIntoBallots(t *testing.T) {
 
 // After the heal, the current leader and the next f finalize nothing, with the largest backoff. No bundle becomes durable either.
 func TestCommitsResumeDespiteFaultyLeadersAndAStalledDispersal(t *testing.T) {
+	t.Parallel()
 	for _, members := range []committee{
 		{validatorCount: 16, byzantineCount: 5, leaderTimeoutMs: 700},
 		{validatorCount: 16, byzantineCount: 5, leaderTimeoutMs: 987},

@@ -102,6 +102,7 @@ func getColludingClient(index int) *pb.Client {
 }
 
 func TestExpiringClaimsOfColludingClientsDoNotStopOtherClients(t *testing.T) {
+	t.Parallel()
 	const clientCount = 64
 	for _, interval := range []time.Duration{0, 7 * time.Millisecond} {
 		t.Run(interval.String(), func(t *testing.T) {
@@ -138,6 +139,7 @@ func TestSeveralExpiringClaimsOfEachColludingClientDoNotStopOtherClients(t *test
 }
 
 func TestRequestsWithoutEffectDoNotStopOtherClients(t *testing.T) {
+	t.Parallel()
 	for name, submitBurst := range map[string]func(*node){
 		"expiring claims":    func(n *node) { n.submitLargeClaims(6, 1, 1) },
 		"repeated claims":    func(n *node) { n.nodes[0].submitLargeClaims(1, 8, longLifetimeMs) },

@@ -57,6 +57,7 @@ func TestValidatorWithAProofOfASecondHistoryAdmitsNothing(t *testing.T) {
 
 // The keys of genesis sign a second end of their epoch, with which the first quorum of 3 has f + 1 or f current signers.
 func TestSecondEpochEndStopsAdmissionOnlyWithMoreThanFCurrentKeys(t *testing.T) {
+	t.Parallel()
 	for rotatedCount, isStopped := range map[int]bool{1: true, 2: false} {
 		t.Run(fmt.Sprint(rotatedCount, " rotated keys"), func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {

@@ -13,6 +13,7 @@ import (
 // TestLiarsCannotIncriminateAnHonestLeader has liars hide their overdue ballots from the leader, offer them before anyone
 // else, and ignore the requests.
 func TestLiarsCannotIncriminateAnHonestLeader(t *testing.T) {
+	t.Parallel()
 	for _, latency := range []time.Duration{time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond} {
 		t.Run(fmt.Sprint(latency), func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {

@@ -9,6 +9,7 @@ import (
 // TestMinorityRejoinsPromptly cuts off validators without which the others order blocks but cannot commit.
 // The outage lengths cover the phases of the timer for overdue ballots.
 func TestMinorityRejoinsPromptly(t *testing.T) {
+	t.Parallel()
 	const maxRecoveryTime = 500 * time.Millisecond
 	for outage := 6 * time.Second; outage < 7500*time.Millisecond; outage += 500 * time.Millisecond {
 		t.Run(fmt.Sprint(outage), func(t *testing.T) {

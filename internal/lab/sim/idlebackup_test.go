@@ -103,6 +103,7 @@ func TestOneSafetyFileProvesTheTermsThatAllBackupsLack(t *testing.T) {
 }
 
 func TestRestoredQuorumRepeatsNoTermThatEndedWithoutACheckpoint(t *testing.T) {
+	t.Parallel()
 	for _, lastRound := range []uint64{1, 2} {
 		t.Run(fmt.Sprint("after round ", lastRound), func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {

@@ -50,6 +50,7 @@ func (s *simulation) signUnavailable(attempt *pb.Attempt) {
 }
 
 func TestFaultyIngressObtainsOnlyCountedVerdicts(t *testing.T) {
+	t.Parallel()
 	const validatorCount, attemptCount = 16, 30
 	for name, attack := range map[string]struct {
 		sendAttempt func(liar *node, template *pb.Push, number int)

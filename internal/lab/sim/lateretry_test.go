@@ -393,6 +393,7 @@ func (s *simulation) isChangeConfirmedUndecided(change *pb.Change) bool {
 
 // V5-490. A checker has the same inputs for a new proposal and for the retry of one whose entry retention has deleted.
 func TestUndatedProposalIsRefusedAfterADeletion(t *testing.T) {
+	t.Parallel()
 	for _, acceptsAnyApproval := range []bool{true, false} {
 		t.Run(fmt.Sprint("acceptsAnyApproval=", acceptsAnyApproval), func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {

@@ -96,6 +96,7 @@ func (s *simulation) measureLeaderFault(fault leaderFault) time.Duration {
 }
 
 func TestFaultyLeadersDelayDecisionsBriefly(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range leaderFaults {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *simulation) {

@@ -13,6 +13,7 @@ import (
 )
 
 func TestLostPushOfALargeBundleIsPulledLateOnlyOverABusyLink(t *testing.T) {
+	t.Parallel()
 	for name, isBusy := range map[string]bool{"idle": false, "busy": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {

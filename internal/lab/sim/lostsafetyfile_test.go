@@ -34,6 +34,7 @@ func (n *node) restoreBackup(backup *vfs.MemFS) {
 // Two signers of an entry lose their safety files, and recover from the third, which lacks the entry's certificate.
 // They are then restored once more, and run with the validator that missed the entry.
 func TestRewrittenSafetyFilesPermitNoSecondHistory(t *testing.T) {
+	t.Parallel()
 	for name, loseFile := range map[string]func(*node){"missing": (*node).eraseSafetyFile, "corrupt": (*node).corruptSafetyFile} {
 		t.Run(name, func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
@@ -151,6 +152,7 @@ func runRandomSafetyFileFaults(s *simulation) {
 }
 
 func TestIntactSafetyFileCoversEveryCertifiedVote(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	for offset := range uint64(32) {
 		t.Run(fmt.Sprint("seed ", *firstSeed+offset), func(t *testing.T) { runSeedWithoutHeal(t, *firstSeed+offset, runRandomSafetyFileFaults) })

@@ -164,6 +164,7 @@ func TestChangeCompletesIfOnlyTheDepartingLeaderHasTheProof(t *testing.T) {
 }
 
 func TestChangeSurvivesPowerLossOfAllAtAnyMoment(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 400*time.Millisecond; delay += 40 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {

@@ -22,6 +22,7 @@ func (s *simulation) countAllJudgeCalls() (callCount uint64) {
 
 // Without these votes, the escalation would await the judge timeout, and every item would outdate older evidence.
 func TestValidatorsCheckObjectionsBeyondTheAttemptLimitWithoutTheirJudges(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		kind workload.Kind
 		// description is a part of that of the generated case.

@@ -148,6 +148,7 @@ func TestFloodOnFullLinksCausesNoPullStorm(t *testing.T) {
 
 // TestBacklogAfterAnOutageDrainsAtFullRate offers the backlog of the waiting clients at five times the capacity.
 func TestBacklogAfterAnOutageDrainsAtFullRate(t *testing.T) {
+	t.Parallel()
 	for name, runOutage := range map[string]func(*loadDriver){
 		"partition": func(d *loadDriver) {
 			defer d.partition(d.nodes[:2])()
@@ -253,6 +254,7 @@ func TestLiarsAndASlowMemberOfTheirLineageDoNotThrottleTheCluster(t *testing.T) 
 
 // The capacity falls after the admission, so no window can prevent a wait beyond the decision deadline of 30 s.
 func TestBacklogOfAdmittedProposalsDoesNotEscalate(t *testing.T) {
+	t.Parallel()
 	for name, starveNode := range map[string]func(*node){
 		"slow links":  func(n *node) { n.resources.evidenceBytesPerSecond = 4000 },
 		"slow judges": func(n *node) { n.judgeLatency = 2 * time.Second },

@@ -127,6 +127,7 @@ func TestProposalDoesNotDetermineItsPanel(t *testing.T) {
 }
 
 func TestFaultsCauseAtMost42JudgeCallsPerDecision(t *testing.T) {
+	t.Parallel()
 	const requestCount = 60
 	setBehavior := func(behavior adversary.Behavior) func(*node) { return func(n *node) { n.setBehaviors(behavior) } }
 	for name, fault := range map[string]struct {

@@ -69,6 +69,7 @@ func TestSealsDoNotKeepAnIdleLogBusy(t *testing.T) {
 }
 
 func TestSmallSegmentsAreSealedAtABoundedRate(t *testing.T) {
+	t.Parallel()
 	for _, segmentBytes := range []uint64{3, 256} {
 		t.Run(fmt.Sprint(segmentBytes), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {

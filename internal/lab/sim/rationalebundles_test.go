@@ -137,6 +137,7 @@ func TestRationalesThatAreQueuedAtTheEndOfAnEpochAreDispersedBeforeTheHandoverEn
 }
 
 func TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle(t *testing.T) {
+	t.Parallel()
 	for _, isInline := range []bool{false, true} {
 		t.Run(fmt.Sprint("inline=", isInline), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
@@ -189,6 +190,7 @@ func TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle(t *testi
 
 // The holders' quota bounds the pushes that no ballot announces, and the ledger's budget the others.
 func TestLiarStoresNoMoreThanItsBudgetOfRationales(t *testing.T) {
+	t.Parallel()
 	const bundleBytes, pushCount, quotaBytes, burstBytes = 1 << 20, 40, 8 << 20, 16 << 20
 	for isAnnounced, expectedBytes := range map[bool]uint64{false: quotaBytes, true: quotaBytes + burstBytes} {
 		t.Run(fmt.Sprint("announced=", isAnnounced), func(t *testing.T) {
@@ -272,6 +274,7 @@ func TestRationalesAreRebuiltFromTheHotWindowsAfterTheLossOfAllObjectStores(t *t
 
 // An entry follows the durability of its texts.
 func TestRationalesOf64ValidatorsAreDurableWithinTheDeadline(t *testing.T) {
+	t.Parallel()
 	for _, stoppedCount := range []int{0, 8} {
 		t.Run(fmt.Sprint(stoppedCount, " stopped"), func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {

@@ -73,6 +73,7 @@ func (s *simulation) runUntilStep(author *node, step batchStep, fault func()) {
 
 // One liar and one honest judge reject either change, so the author's vote decides.
 func TestCrashAtEachStepOfABatchLosesNoVoteAndNoText(t *testing.T) {
+	t.Parallel()
 	for _, step := range batchSteps {
 		for _, victims := range []string{"author", "all", "author's disk"} {
 			for _, kind := range []workload.Kind{workload.Valid, workload.Harmful} {
@@ -123,6 +124,7 @@ func TestCrashAtEachStepOfABatchLosesNoVoteAndNoText(t *testing.T) {
 
 // The leader proposes the batches, or their acknowledgements, and never lets that block be certified.
 func TestOrphanedBatchesAreOrderedAgain(t *testing.T) {
+	t.Parallel()
 	for _, step := range batchSteps[2:5] {
 		t.Run(step.name, func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
@@ -144,6 +146,7 @@ func TestOrphanedBatchesAreOrderedAgain(t *testing.T) {
 }
 
 func TestFaultyAuthorsAndHoldersDelayNoDecision(t *testing.T) {
+	t.Parallel()
 	for _, behaviors := range [][]adversary.Behavior{
 		{adversary.EquivocatedRationales},
 		{adversary.WithheldRationales, adversary.WithheldShards},
@@ -273,6 +276,7 @@ func TestVotersThatReachOnlyTheLeaderKeepTheirTextsInBothTiers(t *testing.T) {
 }
 
 func TestEpochEndsWithBatchesInFlight(t *testing.T) {
+	t.Parallel()
 	for name, delay := range map[string]time.Duration{"timely": 0, "late": 300 * time.Millisecond, "lost": time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
@@ -307,6 +311,7 @@ func TestEpochEndsWithBatchesInFlight(t *testing.T) {
 // The waiver lifts the lineage's minimum,
 // so the other lineages' endorsements reach the threshold while its rejections wait.
 func TestWaitingRejectionsOfAWaivedLineageForbidACommit(t *testing.T) {
+	t.Parallel()
 	for _, isLost := range []bool{false, true} {
 		t.Run(fmt.Sprint("lost=", isLost), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {

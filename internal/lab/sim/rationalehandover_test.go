@@ -63,6 +63,7 @@ func TestSuccessorTakesOverUnsealedRationalesThatAreNotRedacted(t *testing.T) {
 }
 
 func TestDepartedValidatorWithholdsItsLateVoteOnARedactedEntry(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{10 * time.Millisecond, 25 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
@@ -265,6 +266,7 @@ func TestRationaleOfAVoteThatIsOrderedAfterItsAuthorsCrashIsHandedOver(t *testin
 
 // Each liar answers at once, and takes no text.
 func TestLyingMembersNeitherLoseNorStallTheHandoverOfRationales(t *testing.T) {
+	t.Parallel()
 	for _, isDurable := range []bool{false, true} {
 		t.Run(fmt.Sprint("durable=", isDurable), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {

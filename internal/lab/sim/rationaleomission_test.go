@@ -49,6 +49,7 @@ func (s *simulation) startBacklogCluster(members committee, text string) *backlo
 
 // The ledger extends the deadline while more than f validators owe a verdict.
 func TestVotesAfterAnExtendedDeadlineHaveRationales(t *testing.T) {
+	t.Parallel()
 	for _, members := range []committee{{validatorCount: 4}, {validatorCount: 4, byzantineCount: 1}, {validatorCount: 16, byzantineCount: 1}} {
 		for _, judgeDelay := range []time.Duration{backlogDeadline - time.Second, backlogDeadline + time.Second, 8 * backlogDeadline} {
 			t.Run(fmt.Sprintf("N=%d,f=%d,%v", members.validatorCount, members.byzantineCount, judgeDelay), func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 // The late first acknowledgement of the bundle that was offered during the outage must not count as a slow round.
 func TestRationalesAreDurableWithinTheDeadlineAfterABriefLossOfTheQuorum(t *testing.T) {
+	t.Parallel()
 	for _, outage := range []time.Duration{1500 * time.Millisecond, 2500 * time.Millisecond, 3500 * time.Millisecond, 5 * time.Second} {
 		t.Run(fmt.Sprint(outage), func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {

@@ -38,6 +38,7 @@ func TestReadOnlyValidatorReportsNoConversionOfNewRationales(t *testing.T) {
 }
 
 func TestReadOnlyValidatorCutOffFromARunningClusterFailsTheReadBarrier(t *testing.T) {
+	t.Parallel()
 	for _, initialReadOnlyCount := range []int{1, 4} {
 		t.Run(fmt.Sprint(initialReadOnlyCount), func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {

@@ -29,6 +29,7 @@ func (n *node) runUntilRepaired() {
 
 // TestCatchUpUnderLoad requires that a node regains all history while commits continue.
 func TestCatchUpUnderLoad(t *testing.T) {
+	t.Parallel()
 	for name, loseData := range map[string]func(*node){
 		"empty disk": func(n *node) {
 			n.runFor(2 * time.Second)

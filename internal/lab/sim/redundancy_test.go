@@ -37,6 +37,7 @@ func TestSealingContinuesAfterAShrinkWithObjectStoresDown(t *testing.T) {
 
 // The last segment of the committee of 10 needs 4 shards. It survives t = 2 losses with 6 uploads, but not with 5.
 func TestValidatorKeepsAnUnarchivedShardThatAShrinkMakesIrreplaceable(t *testing.T) {
+	t.Parallel()
 	for name, stoppedCount := range map[string]int{"6 uploads": 1, "5 uploads": 2} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
@@ -153,6 +154,7 @@ func (s *simulation) writeSupplements(members []*node) {
 }
 
 func TestStoredSupplementsMakeAnyTPlusOneObjectStoresRecoverable(t *testing.T) {
+	t.Parallel()
 	for name, sizes := range map[string]struct{ before, after int }{"growth": {4, 5}, "shrink": {7, 6}} {
 		t.Run(name, func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
@@ -172,6 +174,7 @@ func TestStoredSupplementsMakeAnyTPlusOneObjectStoresRecoverable(t *testing.T) {
 
 // The objects of validator 0 are rebuilt after a redaction that those of the others predate.
 func TestAnyTObjectStoresMayBeLostAfterAChangeOfSize(t *testing.T) {
+	t.Parallel()
 	for name, sizes := range map[string]struct{ before, after int }{"growth": {4, 5}, "shrink": {7, 6}, "shrink by t": {10, 7}} {
 		t.Run(name, func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
@@ -210,6 +213,7 @@ func TestEpochChangeDoesNotWaitForTheObjectStores(t *testing.T) {
 
 // Refusals must not end a fetch before the rows of t+1 holders arrive, and a silent source must not delay it until its timeout.
 func TestTPlusOneObjectStoresServeEachReadPromptlyAfterAShrink(t *testing.T) {
+	t.Parallel()
 	for name, isSilent := range map[string]bool{"silent departed validator": true, "slow holders": false} {
 		t.Run(name, func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {

@@ -51,6 +51,7 @@ func TestRestartBeforeTheEpochProofKeepsASnapshotAvailable(t *testing.T) {
 
 // No block of round 3 is certified, so each term finalizes blocks and takes snapshots that no certificate names.
 func TestRestartAfterUncertifiedSnapshotsKeepsASnapshotAvailable(t *testing.T) {
+	t.Parallel()
 	for _, snapshotCount := range []uint64{1, 3} {
 		t.Run(fmt.Sprint(snapshotCount, " snapshots"), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {

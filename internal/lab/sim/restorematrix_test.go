@@ -33,6 +33,7 @@ func listHostMultisets(states []hostState, size int) (multisets [][]hostState) {
 
 // Package consensus has the same test on its core, which is fast enough for all combinations and for stopped validators.
 func TestEveryRestoreContinuesTheHistoryOrSignsNothing(t *testing.T) {
+	t.Parallel()
 	var states []hostState
 	for _, data := range []fileAge{ageCurrent, ageOld, ageAbsent} {
 		states = append(states, hostState{data, ageCurrent}, hostState{data, ageOld}, hostState{data, ageAbsent})

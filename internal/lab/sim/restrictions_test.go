@@ -34,6 +34,7 @@ func (c *claimants) runUntilClaimsAreAnswered() {
 // TestRestrictionsRaceWithClaimsUnderALyingLeader places and releases a restriction while commits and claims are in flight,
 // and replays both actions. The liar is also an ingress.
 func TestRestrictionsRaceWithClaimsUnderALyingLeader(t *testing.T) {
+	t.Parallel()
 	for _, behavior := range []adversary.Behavior{adversary.EquivocatingLeader, adversary.CensoringLeader, adversary.ForgingLeader, adversary.ForgedAttempts, adversary.MutatedMessages} {
 		t.Run(string(behavior), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {

@@ -34,6 +34,7 @@ func (n *node) checkRetainedEntriesAreComplete() {
 }
 
 func TestRetainedEntriesHaveTheirConfigurationAndBallots(t *testing.T) {
+	t.Parallel()
 	for name, changeCount := range map[string]int{"ballots": 0, "configuration": 2} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *simulation) {

@@ -24,6 +24,7 @@ func (s *simulation) takeBackups(laterLoad time.Duration) (backups []*vfs.MemFS)
 }
 
 func TestClusterWithoutItsLatestDisksRefusesToStart(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		retention                     time.Duration
 		isErased, lacksWatermarkFiles bool

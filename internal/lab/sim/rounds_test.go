@@ -12,6 +12,7 @@ import (
 // TestDecisionsInThreeRegionsTakeFewRoundTrips expects four rounds and the wait for the first, and from another region
 // than the leader's one more round trip. A batch of rationales adds one round.
 func TestDecisionsInThreeRegionsTakeFewRoundTrips(t *testing.T) {
+	t.Parallel()
 	t.Run("without texts", func(t *testing.T) { checkRoundTripsInThreeRegions(t, removeRationales, 7) })
 	t.Run("with texts", func(t *testing.T) { checkRoundTripsInThreeRegions(t, nil, 8) })
 }

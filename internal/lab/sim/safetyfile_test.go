@@ -32,6 +32,7 @@ func (s *simulation) forbidProposals(epoch uint64) {
 
 // At most t of the grown committee lose their hosts, and cannot reach the others.
 func TestReinstalledFoundersSignNoSecondHistory(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		reinstalledCount              int
 		hasBackups, hasLaggingFounder bool
@@ -76,6 +77,7 @@ func TestReinstalledFoundersSignNoSecondHistory(t *testing.T) {
 }
 
 func TestReinstalledValidatorsRejoinThroughWitnesses(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ reinstalledCount, stoppedCount int }{{1, 1}, {2, 0}, {3, 0}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
@@ -105,6 +107,7 @@ func (s blockedArchiveScheduler) RunJob(pool runloop.Pool, work, done func()) {
 
 // The power fails at the first receipt that the backups do not cover. Any quorum must then refuse them.
 func TestSafetyFilesCoverEveryReceipt(t *testing.T) {
+	t.Parallel()
 	for _, isArchiveBlocked := range []bool{false, true} {
 		for absentIndex := range 4 {
 			t.Run(fmt.Sprintf("archive blocked %t, node %d absent", isArchiveBlocked, absentIndex), func(t *testing.T) {
@@ -165,6 +168,7 @@ func TestSafetyFilesAdmitOneLostDiskAfterAnyPowerLoss(t *testing.T) {
 
 // With images of whole machines, all files are in a state from which the log once had to continue. Only an object store can differ.
 func TestOnlyObjectStoresRevealTheRestoreOfAllMachines(t *testing.T) {
+	t.Parallel()
 	for _, hasObjectStores := range []bool{false, true} {
 		t.Run(fmt.Sprint("object stores ", hasObjectStores), func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {

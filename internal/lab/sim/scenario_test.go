@@ -53,6 +53,7 @@ func (s *simulation) submitPending(count int, options requestOptions) []*request
 
 // TestLongPartition splits the cluster in halves with proposals pending. The final checks require that they commit.
 func TestLongPartition(t *testing.T) {
+	t.Parallel()
 	for name, wait := range map[string]func(*simulation){
 		"10s":   func(s *simulation) { s.runFor(10 * time.Second) },
 		"10min": func(s *simulation) { s.runFor(10 * time.Minute) },
@@ -218,6 +219,7 @@ func TestRetriesOutliveTheDuplicateWindow(t *testing.T) {
 }
 
 func TestEveryVoteAndAcknowledgementIsDurable(t *testing.T) {
+	t.Parallel()
 	for _, latency := range []time.Duration{0, 30 * time.Millisecond} {
 		t.Run(fmt.Sprint("disk latency ", latency), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {

@@ -67,6 +67,7 @@ func TestHolderThatIsAheadOfTheSecondHistoryReportsTheFork(t *testing.T) {
 
 // With a consistency proof, the restored validators exit at the holder's snapshot. Without one, they remain behind.
 func TestHolderWithoutItsOldBlocksReportsTheFork(t *testing.T) {
+	t.Parallel()
 	for _, hasProof := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasProof=", hasProof), func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
@@ -97,6 +98,7 @@ func TestHolderWithoutItsOldBlocksReportsTheFork(t *testing.T) {
 
 // The restored validators follow the holder into its epoch, in which they have no votes to compare.
 func TestForkIsReportedIfTheFirstHistoryHasChangedTheEpoch(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		retention     time.Duration
 		dropsProofs   bool

@@ -5,11 +5,10 @@ import (
 	"flag"
 	"maps"
 	"os"
-	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,40 +33,37 @@ func newTracedSimulation(seed uint64) *simulation {
 
 func TestSeeds(t *testing.T) { runSeeds(t, runRandomFaults, *seedCount) }
 
-// runSeeds runs a range of seeds on all cores.
+// runSeeds runs each seed of a range as a parallel subtest.
 func runSeeds(t *testing.T, script func(*simulation), count uint64) {
 	require.SkipIfShort(t)
-	var startedCount atomic.Uint64
-	var workers sync.WaitGroup
+	t.Parallel()
 	var mutex sync.Mutex
 	var recoveryTimes []time.Duration
 	var entryCount int
 	runCounts := map[int]int{}
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
-				s := newTracedSimulation(*firstSeed + offset)
-				if err := s.run(script); err != nil {
-					t.Error(err)
-					continue
-				}
-				mutex.Lock()
-				runCounts[s.committee.validatorCount]++
-				recoveryTimes = append(recoveryTimes, s.recoveryTime)
-				entryCount += len(s.checker.entries)
-				mutex.Unlock()
-			}
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			s := newTracedSimulation(seed)
+			require.NoError(t, s.run(script))
+			mutex.Lock()
+			defer mutex.Unlock()
+			runCounts[s.committee.validatorCount]++
+			recoveryTimes = append(recoveryTimes, s.recoveryTime)
+			entryCount += len(s.checker.entries)
 		})
 	}
-	workers.Wait()
-	t.Logf("%d of %d seeds from %d passed, with %d decisions", len(recoveryTimes), count, *firstSeed, entryCount)
-	for _, validatorCount := range slices.Sorted(maps.Keys(runCounts)) {
-		t.Logf("%d validators: %d seeds", validatorCount, runCounts[validatorCount])
-	}
-	if count := len(recoveryTimes); count > 0 {
-		slices.Sort(recoveryTimes)
-		t.Logf("heal to commit: p50 %v, p99 %v, maximum %v", recoveryTimes[count/2], recoveryTimes[count*99/100], recoveryTimes[count-1])
-	}
+	t.Cleanup(func() {
+		t.Logf("%d of %d seeds from %d passed, with %d decisions", len(recoveryTimes), count, *firstSeed, entryCount)
+		for _, validatorCount := range slices.Sorted(maps.Keys(runCounts)) {
+			t.Logf("%d validators: %d seeds", validatorCount, runCounts[validatorCount])
+		}
+		if count := len(recoveryTimes); count > 0 {
+			slices.Sort(recoveryTimes)
+			t.Logf("heal to commit: p50 %v, p99 %v, maximum %v",
+				recoveryTimes[count/2], recoveryTimes[count*99/100], recoveryTimes[count-1])
+		}
+	})
 }
 
 func TestSameSeedGivesSameTrace(t *testing.T) {

@@ -29,6 +29,7 @@ func (s *simulation) measureWorstLatency() (worst time.Duration) {
 
 // TestDelayingLeadersAreReplaced has f leaders in a row whose delay reaches no timeout.
 func TestDelayingLeadersAreReplaced(t *testing.T) {
+	t.Parallel()
 	for name, applyDelay := range map[string]func(*node){
 		"proposals by 200 ms": func(n *node) { n.proposalDelay = 200 * time.Millisecond },
 		"proposals by 340 ms": func(n *node) { n.proposalDelay = 340 * time.Millisecond },
@@ -68,6 +69,7 @@ func TestSlowDisksCostNoLeader(t *testing.T) {
 }
 
 func TestSlowNetworkCostsFewLeaders(t *testing.T) {
+	t.Parallel()
 	for latency, maxLeaderChanges := range map[time.Duration]uint64{40 * time.Millisecond: 0, 130 * time.Millisecond: 2} {
 		t.Run(fmt.Sprint(latency), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {

@@ -10,6 +10,7 @@ import (
 
 // Three rounds take longer than the longest configured timeout for the start of a term.
 func TestSlowNetworkStillCommits(t *testing.T) {
+	t.Parallel()
 	for _, latency := range []time.Duration{600 * time.Millisecond, 900 * time.Millisecond, 1300 * time.Millisecond} {
 		t.Run(fmt.Sprint(latency), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {

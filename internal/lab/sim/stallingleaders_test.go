@@ -15,6 +15,7 @@ import (
 
 // Each Byzantine leader follows the protocol for tenure, and then proposes nothing.
 func TestCommitsResumeDespiteStallingLeadersAndALineageWithoutPower(t *testing.T) {
+	t.Parallel()
 	for _, tenure := range []time.Duration{300 * time.Millisecond, 2 * time.Second, 3 * time.Second} {
 		t.Run(tenure.String(), func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
@@ -63,6 +64,7 @@ func (s *simulation) maximizeBackoff() {
 
 // The backoff has its maximum, and the only proposal needs the censored lineage.
 func TestCommitsResumeDespiteCensoringLeadersAndTheLargestBackoff(t *testing.T) {
+	t.Parallel()
 	for _, members := range []committee{
 		{validatorCount: 64, byzantineCount: 5, leaderTimeoutMs: 700},
 		{validatorCount: 64, byzantineCount: 5, leaderTimeoutMs: 987},
@@ -90,6 +92,7 @@ func TestCommitsResumeDespiteCensoringLeadersAndTheLargestBackoff(t *testing.T) 
 }
 
 func TestStoredLongLeaderTimeoutStillCoversSlowRounds(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		slowDown func(*node)
 		bugID    string

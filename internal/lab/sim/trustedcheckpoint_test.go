@@ -96,6 +96,7 @@ func (d *divergence) checkOutcome() {
 }
 
 func TestDamagedValidatorRegainsOnlyItsOwnHistory(t *testing.T) {
+	t.Parallel()
 	restartDuringCatchUp := func(d *divergence) {
 		d.holder.eraseDisk()
 		d.startHolder()
@@ -153,6 +154,7 @@ func TestDamagedValidatorRegainsOnlyItsOwnHistory(t *testing.T) {
 
 // With f = 1, the holder's word alone would prove nothing.
 func TestOneHolderProvesTheForkToAllOtherValidators(t *testing.T) {
+	t.Parallel()
 	for _, entryCount := range []int{1, 3, 6} {
 		t.Run(fmt.Sprint(entryCount, " entries"), func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {

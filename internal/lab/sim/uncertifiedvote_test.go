@@ -35,6 +35,7 @@ func (s *simulation) stopAfterUncertifiedVoteOnEntry() (leader, follower *node) 
 }
 
 func TestUncertifiedVoteOnEntriesDoesNotEndTheLog(t *testing.T) {
+	t.Parallel()
 	for byzantineCount := range 2 {
 		t.Run(fmt.Sprint("f=", byzantineCount), func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {

@@ -58,6 +58,7 @@ func TestRateLimitedLineageIsRetriedAndKeepsItsVeto(t *testing.T) {
 }
 
 func TestHinderedLineageKeepsItsVeto(t *testing.T) {
+	t.Parallel()
 	for name, hinderLineage := range map[string]func([]*node){
 		"slow evidence": func(lineage []*node) { applyFault(lineage, func(n *node) { n.evidenceDelay = 12 * time.Second }, nil) },
 		"slow judges":   func(lineage []*node) { applyFault(lineage, func(n *node) { n.judgeLatency = 24 * time.Second }, nil) },

@@ -11,6 +11,7 @@ import (
 
 // The cases are the veto scenarios of `declog bench`. Each timeout is below the decision deadline.
 func TestVetoedProposalsEscalateOnceTheLineageIsHeard(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		hinderMember func(*node)
 		timeout      time.Duration

@@ -14,6 +14,7 @@ import (
 )
 
 func TestSilentValidatorDoesNotBlockReinstalledValidators(t *testing.T) {
+	t.Parallel()
 	for _, validatorCount := range []int{7, 16} {
 		t.Run(fmt.Sprint(validatorCount), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
@@ -32,6 +33,7 @@ func TestSilentValidatorDoesNotBlockReinstalledValidators(t *testing.T) {
 // The four founders are cut off after a growth to 13 validators. One has missed the growth, and three are reinstalled.
 // A false witness gives them the files and messages of a run without the growth, in which they must continue.
 func TestEndedEpochContinuesOnlyWithMoreThanFFalseWitnesses(t *testing.T) {
+	t.Parallel()
 	for falseWitnessCount := range 2 {
 		t.Run(fmt.Sprint(falseWitnessCount), func(t *testing.T) {
 			hasProposed := false
@@ -101,6 +103,7 @@ func TestCorruptSafetyFilesDoNotContinueAnEndedEpoch(t *testing.T) {
 
 // With t stopped validators, those may be the only honest signers of a later block or of the epoch's end. With one fewer, they cannot.
 func TestValidatorWithoutSafetyFileWaitsOnlyWhileTOthersAreStopped(t *testing.T) {
+	t.Parallel()
 	for _, members := range []committee{{validatorCount: 4}, {validatorCount: 4, byzantineCount: 1}, {validatorCount: 7, byzantineCount: 1}} {
 		for name, loseFile := range map[string]func(*node){
 			"reinstalled": func(n *node) { n.reinstallHost(vfs.NewCrashableMem()) },
