@@ -25,7 +25,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -163,11 +162,6 @@ func newHTTPClient(t *testing.T, tlsConfig *tls.Config, useHTTP2 bool) *http.Cli
 	transport := &http.Transport{TLSClientConfig: tlsConfig, ForceAttemptHTTP2: useHTTP2}
 	t.Cleanup(transport.CloseIdleConnections)
 	return &http.Client{Transport: transport}
-}
-
-// connectAs returns a plain RPC client, which neither retries nor verifies.
-func connectAs(t *testing.T, clientName, endpoint string, options ...connect.ClientOption) declogv1connect.DecisionServiceClient {
-	return declogv1connect.NewDecisionServiceClient(newHTTPClient(t, newTLSConfig(clientName), true), "https://"+endpoint, options...)
 }
 
 func getError[T any](_ T, err error) error { return err }

@@ -23,7 +23,7 @@ func TestRedactableContentNeedsAQuorum(t *testing.T) {
 	c.waitForEntryEverywhere(t, decision.Index)
 	reference := require.Value(c.client.ListRationales(c.ctx, decision))[0]
 	author := uint32(reference.Validator)
-	service := connectAs(t, "reader", c.endpoints[author])
+	service := connectWithoutRetries(t, "reader", c.endpoints[author])
 	reads := map[string]func() error{
 		"evidence": func() error {
 			return getError(service.GetEvidence(c.ctx, &pb.GetEvidenceRequest{Index: decision.Index}))
@@ -79,8 +79,8 @@ func TestValidatorThatIsCutOffServesNoRevokedClient(t *testing.T) {
 	c := startClusterWith(t, newFixture(true), 4, 0, func(config *node.Config) { config.EntryLeaseSeconds = leaseSeconds })
 	proposer, request := c.newClient(t, "proposer", c.endpoints...), c.newRequest(0, workload.Valid)
 	c.waitForEntryEverywhere(t, require.Value(proposer.Submit(c.ctx, request)).Index)
-	submitter := connectAs(t, "proposer", c.endpoints[staleIndex])
-	service := connectAs(t, "reader", c.endpoints[staleIndex])
+	submitter := connectWithoutRetries(t, "proposer", c.endpoints[staleIndex])
+	service := connectWithoutRetries(t, "reader", c.endpoints[staleIndex])
 	reads := map[string]func() error{
 		"receipt": func() error { return getError(service.GetDecision(c.ctx, selectIndex(0))) },
 		"retry": func() error {
@@ -94,7 +94,7 @@ func TestValidatorThatIsCutOffServesNoRevokedClient(t *testing.T) {
 		"evidence": func() error { return getError(service.GetEvidence(c.ctx, &pb.GetEvidenceRequest{})) },
 	}
 	for _, read := range reads {
-		require.NoError(t, read())
+		require.NoError(t, callUntilNoStall(c.ctx, read))
 	}
 	c.cutOffValidator(t)
 	c.applyOperations(newRegistration("reader", "new-key", pb.Role_ROLE_READER), newRegistration("proposer", "other-key", pb.Role_ROLE_PROPOSER))
@@ -124,8 +124,8 @@ func TestLaggingValidatorGivesARevokedKeyNoEarlierReceipt(t *testing.T) {
 	leaderName := require.Value(c.client.GetStatus(c.ctx, 0)).GetLeader()
 	leader := uint32(slices.IndexFunc(c.Log.Validators, func(v *pb.Validator) bool { return v.GetName() == leaderName }))
 	lagging := int(leader+3) % 4
-	submitter, retry := connectAs(t, "proposer", c.endpoints[lagging]), require.Value(proposer.SignRequest(request, false))
-	if require.Value(submitter.Submit(c.ctx, retry)).GetCertificate() == nil {
+	submitter, retry := connectWithoutRetries(t, "proposer", c.endpoints[lagging]), require.Value(proposer.SignRequest(request, false))
+	if require.Value(connectAs(t, "proposer", c.endpoints[lagging]).Submit(c.ctx, retry)).GetCertificate() == nil {
 		t.Fatal("the retry of a registered key has no certificate")
 	}
 	require.NoError(t, c.client.SetFaults(c.ctx, lagging, &pb.Faults{BlockedPeers: []uint32{leader}}))

@@ -14,8 +14,8 @@ func TestCutOffValidatorServesNoEntryToARevokedKey(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	c.waitForEntryEverywhere(t, require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Valid))).Index)
-	reader := connectAs(t, "reader", c.endpoints[staleIndex])
-	require.Value(reader.GetDecision(c.ctx, selectIndex(0)))
+	reader := connectWithoutRetries(t, "reader", c.endpoints[staleIndex])
+	require.NoError(t, callUntilNoStall(c.ctx, func() error { return getError(reader.GetDecision(c.ctx, selectIndex(0))) }))
 	c.cutOffValidator(t)
 	c.applyOperations(newRegistration("reader", "other-key", pb.Role_ROLE_READER))
 	var violation error

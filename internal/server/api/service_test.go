@@ -273,7 +273,7 @@ func requireUnavailable(t *testing.T, ctx context.Context, service declogv1conne
 func TestRecoveringValidatorAnswersNothing(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	requireUnavailable(t, c.ctx, connectAs(t, genesistest.ClientName, c.endpoints[0]))
+	requireUnavailable(t, c.ctx, connectWithoutRetries(t, genesistest.ClientName, c.endpoints[0]))
 }
 
 func TestProductionValidatorWithoutStorage(t *testing.T) {
@@ -289,7 +289,7 @@ func TestProductionValidatorWithoutStorage(t *testing.T) {
 	served := make(chan error)
 	go func() { served <- server.Serve(listener) }()
 
-	service := connectAs(t, genesistest.ClientName, listener.Addr().String())
+	service := connectWithoutRetries(t, genesistest.ClientName, listener.Addr().String())
 	requireUnavailable(t, t.Context(), service)
 	requireCode(t, "SetFaults", getError(service.SetFaults(t.Context(), &pb.SetFaultsRequest{})), connect.CodePermissionDenied)
 	if shutdownErr, serveErr := server.Shutdown(t.Context()), <-served; shutdownErr != nil || serveErr != nil || server.GetSentBytes() == 0 {

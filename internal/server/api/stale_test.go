@@ -46,10 +46,10 @@ func TestStaleValidatorGivesNoFinalRefusal(t *testing.T) {
 	c := startCluster(t, 4)
 	require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Valid)))
 	stale := c.endpoints[staleIndex]
-	gateway := connectAs(t, genesistest.ClientName, stale)
+	gateway := connectWithoutRetries(t, genesistest.ClientName, stale)
 	request := selectIndex(0)
 	request.WaitMs = 30_000
-	require.Value(gateway.GetDecision(c.ctx, request))
+	require.NoError(t, callUntilNoStall(c.ctx, func() error { return getError(gateway.GetDecision(c.ctx, request)) }))
 
 	c.cutOffValidator(t)
 	attestorKey := genesistest.DeriveKey("new-attestor")
@@ -67,11 +67,11 @@ func TestStaleValidatorGivesNoFinalRefusal(t *testing.T) {
 	// The requests are concurrent, so that they usually arrive before the validator has detected the partition.
 	var group errgroup.Group
 	for name, call := range map[string]func() error{
-		"new client": func() error { return getError(connectAs(t, "new-client", stale).ReadLog(c.ctx, &pb.ReadLogRequest{})) },
-		"new key":    func() error { return getError(connectAs(t, "new-key", stale).ReadLog(c.ctx, &pb.ReadLogRequest{})) },
-		"new role":   func() error { return getError(connectAs(t, "proposer", stale).ReadLog(c.ctx, &pb.ReadLogRequest{})) },
+		"new client": func() error { return getError(connectWithoutRetries(t, "new-client", stale).ReadLog(c.ctx, &pb.ReadLogRequest{})) },
+		"new key":    func() error { return getError(connectWithoutRetries(t, "new-key", stale).ReadLog(c.ctx, &pb.ReadLogRequest{})) },
+		"new role":   func() error { return getError(connectWithoutRetries(t, "proposer", stale).ReadLog(c.ctx, &pb.ReadLogRequest{})) },
 		"new role for another client's receipt": func() error {
-			return getError(connectAs(t, "proposer", stale).GetDecision(c.ctx, selectIndex(0)))
+			return getError(connectWithoutRetries(t, "proposer", stale).GetDecision(c.ctx, selectIndex(0)))
 		},
 		"new entry":     func() error { return getError(gateway.GetDecision(c.ctx, selectIndex(registration.Index))) },
 		"new action ID": func() error { return getError(gateway.GetDecision(c.ctx, selectProposal(registration.ProposalID[:]))) },
@@ -92,7 +92,7 @@ func TestStaleValidatorGivesNoFinalRefusal(t *testing.T) {
 			return getError(gateway.Submit(c.ctx, require.Value(c.client.SignRequest(attested, false))))
 		},
 		"epochs for an unknown key": func() error {
-			return getError(connectAs(t, "unregistered", stale).GetEpochs(c.ctx, &pb.GetEpochsRequest{}))
+			return getError(connectWithoutRetries(t, "unregistered", stale).GetEpochs(c.ctx, &pb.GetEpochsRequest{}))
 		},
 	} {
 		group.Go(func() error {
@@ -146,7 +146,7 @@ func TestStaleValidatorDoesNotRefuseAResumption(t *testing.T) {
 	suspended := require.Value(governance.State{Log: c.Log}.Suspend(domain, suspension.Index))
 	draft = require.Value(suspended.DraftChange("test", &pb.Operation{Body: &pb.Operation_Resume{Resume: suspended.FindSuspension(domain)}}))
 	request := &pb.SubmitActionRequest{SignedAction: c.SignAction(draft.GetAction(), "operator-0", "operator-1")}
-	requireCode(t, "resumption", getError(connectAs(t, "operator", c.endpoints[staleIndex]).SubmitAction(c.ctx, request)), connect.CodeUnavailable)
+	requireCode(t, "resumption", getError(connectWithoutRetries(t, "operator", c.endpoints[staleIndex]).SubmitAction(c.ctx, request)), connect.CodeUnavailable)
 }
 
 func TestStaleValidatorDoesNotRefuseTheReleaseOfALaterRestriction(t *testing.T) {
@@ -159,7 +159,11 @@ func TestStaleValidatorDoesNotRefuseTheReleaseOfALaterRestriction(t *testing.T) 
 		state := governance.State{Log: c.Log, Restrictions: []*pb.RestrictionRecord{{EntryIndex: entryIndex, Restriction: draft.GetAction().GetRestriction()}}}
 		release := require.Value(state.DraftRestrictionRelease("test", "", entryIndex))
 		request := &pb.SubmitActionRequest{SignedAction: c.SignAction(release.GetAction(), "operator-0", "operator-1")}
-		return getError(connectAs(t, "operator", c.endpoints[validatorIndex]).SubmitAction(c.ctx, request))
+		connectTo := connectAs
+		if validatorIndex == staleIndex {
+			connectTo = connectWithoutRetries
+		}
+		return getError(connectTo(t, "operator", c.endpoints[validatorIndex]).SubmitAction(c.ctx, request))
 	}
 	requireCode(t, "release at the stale validator", submitRelease(staleIndex, placement.Index), connect.CodeUnavailable)
 	requireCode(t, "release of an absent restriction", submitRelease(0, placement.Index+1), connect.CodeAlreadyExists)

@@ -22,7 +22,7 @@ func TestEarlierClientIsRefusedBeforeItsProposalIsAdmitted(t *testing.T) {
 		return declogv1connect.NewDecisionServiceClient(
 			httpClient,
 			"https://"+c.endpoints[0],
-			append(options, rpc.NewClientOptions())...)
+			append(options, rpc.NewClientOptions(), retryOption)...)
 	}
 	logID := setHeader(rpc.LogIDHeader, c.Log.ID)
 	request := require.Value(c.client.SignRequest(c.newRequest(0, workload.Valid), false))
