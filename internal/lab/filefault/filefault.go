@@ -44,7 +44,8 @@ func (f *FS) injectReadError(operation errorfs.Op) error {
 	damaged, damagedErr := fault.file.Stat()
 	current, currentErr := os.Stat(operation.Path)
 	if errors.Join(damagedErr, currentErr) == nil && os.SameFile(damaged, current) {
-		return fault.err
+		// Callers tell the errors of local files from those of a network by this type, which package os returns.
+		return &os.PathError{Op: "read", Path: operation.Path, Err: fault.err}
 	}
 	delete(f.unreadable, operation.Path)
 	return fault.file.Close()

@@ -112,18 +112,14 @@ func startStoppableNode(t *testing.T, config node.Config, files vfs.FS) (stopNod
 	}
 }
 
-// readArchivedBundle uses t+1 object stores, so that it needs the shard in that of the damaged validator.
-func readArchivedBundle(t *testing.T, deployment *devnet.Deployment, files vfs.FS, index uint64) error {
+// openArchive uses t+1 object stores, so that each read needs the shard in that of the damaged validator.
+func openArchive(t *testing.T, deployment *devnet.Deployment, files vfs.FS) (*offline.Archive, error) {
 	var buckets []archive.Bucket
 	for validator, fileSystem := range map[int]vfs.FS{0: vfs.Default, damagedValidator: files} {
 		config := require.Value(node.ReadConfig(deployment.GetNodeConfigPath(validator)))
 		buckets = append(buckets, require.Value(config.OpenBucket(t.Context(), fileSystem)))
 	}
-	opened, err := offline.Open(verify.New(deployment.Log), buckets, func(int, error) {})
-	if err == nil {
-		_, err = offline.Read(opened, func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(index) })
-	}
-	return err
+	return offline.Open(verify.New(deployment.Log), buckets, func(int, error) {})
 }
 
 // requireConfirmedData requires that a stopped validator has its safety file, the history up to its snapshot, and its shard of each entry.
@@ -140,10 +136,18 @@ func requireConfirmedData(t *testing.T, deployment *devnet.Deployment, config no
 	for store.IsReindexing() {
 		require.NoError(t, store.ReindexSegment())
 	}
+	getArchive := sync.OnceValues(func() (*offline.Archive, error) { return openArchive(t, deployment, files) })
+	readArchivedBundle := func(index uint64) error {
+		opened, err := getArchive()
+		if err == nil {
+			_, err = offline.Read(opened, func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(index) })
+		}
+		return err
+	}
 	for _, entry := range entries {
 		_, err := store.GetShard(signing.Digest(entry.GetDecision().GetEncoding().GetShardRoot()))
 		if err != nil {
-			err = readArchivedBundle(t, deployment, files, entry.GetIndex())
+			err = readArchivedBundle(entry.GetIndex())
 		}
 		if err == nil && entry.GetIndex() < store.GetLogSize() {
 			_, err = store.GetEntries(entry.GetIndex(), 1, 0)
@@ -164,6 +168,7 @@ func requireConfirmedData(t *testing.T, deployment *devnet.Deployment, config no
 // before it reports a complete history again, and then survive a restart.
 func TestEachKindOfFileSurvivesEachFault(t *testing.T) {
 	require.SkipIfShort(t)
+	t.Parallel()
 	for faultName, applyFault := range filefault.Faults {
 		t.Run(faultName, func(t *testing.T) {
 			t.Parallel()
