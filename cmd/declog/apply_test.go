@@ -21,6 +21,7 @@ import (
 // TestApplyScripts runs OpenTofu and the AWS provider, which is in the directory plugins beside the bin directory of tofu.
 // Each script has its own log and its own mock of AWS.
 func TestApplyScripts(t *testing.T) {
+	t.Parallel()
 	paths, err := filepath.Glob("testdata/opentofu/apply/*.txtar")
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found the scripts %q with error %v", paths, err)

@@ -43,6 +43,7 @@ type killingAWS struct {
 
 // T12: after a kill at each step and a rerun, every granted claim has a result that agrees with AWS, or says that its effect is unknown.
 func TestKilledApplyRecordsEveryClaimInItsRerun(t *testing.T) {
+	t.Parallel()
 	for name, point := range map[string]killPoint{
 		"after the first decision":     {filePattern: "*/certificate.json"},
 		"during the claim of the plan": {filePattern: "open-claims/*.json"},

@@ -321,6 +321,7 @@ func TestPlanCollectsEvidenceAgainForEachRun(t *testing.T) {
 
 // The linter checks only direct imports.
 func TestValidatorDoesNotDependOnTheAttestor(t *testing.T) {
+	t.Parallel()
 	dependencies := string(require.Value(exec.Command("go", "list", "-deps", "../../internal/server/node").Output()))
 	if !strings.Contains(dependencies, "internal/protocol/ledger") || strings.Contains(dependencies, "/attestor") {
 		t.Errorf("the node's dependencies lack the ledger or include the attestor:\n%s", dependencies)

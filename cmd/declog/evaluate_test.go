@@ -12,6 +12,7 @@ import (
 
 // TestEvaluateOnClusters takes over two minutes, because one scenario waits for the decision deadline.
 func TestEvaluateOnClusters(t *testing.T) {
+	t.Parallel()
 	output, err := exec.CommandContext(t.Context(), "declog", "evaluate", "--json",
 		"--validators", "8", "--harmful", "10", "--drift-trials", "1", "--live", "200", "--rate", "100").Output()
 	const offlineScenarioCount = 4 // "f Byzantine in one lineage" and the three with zones have no live run.

@@ -19,12 +19,17 @@ func runJavaScriptScript(t *testing.T, path string) {
 	}})
 }
 
-func TestJavaScriptClient(t *testing.T) { runJavaScriptScript(t, "testdata/javascript.txtar") }
+func TestJavaScriptClient(t *testing.T) {
+	t.Parallel()
+	runJavaScriptScript(t, "testdata/javascript.txtar")
+}
 
 func TestJavaScriptClientSendsNoSecret(t *testing.T) {
+	t.Parallel()
 	runJavaScriptScript(t, "testdata/javascript-secrets.txtar")
 }
 
 func TestJavaScriptPackageInstallsFromItsTarballAndClaims(t *testing.T) {
+	t.Parallel()
 	runJavaScriptScript(t, "testdata/javascript-package.txtar")
 }

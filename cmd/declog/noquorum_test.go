@@ -17,6 +17,7 @@ import (
 )
 
 func TestReadsOfEntriesNeedNoQuorum(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	judges, executable := require.Value(scenario.Load("testdata/error-free-judges.toml")), require.Value(exec.LookPath("declog"))
 	deployment := require.Value(devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: 4, LoadClientCount: 1, Scenario: judges}))

@@ -70,6 +70,7 @@ func startProcess(t *testing.T, name string, arguments ...string) (killProcess f
 }
 
 func TestWebhookAnnouncesEveryEscalationAcrossKillsOfSenderAndSink(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	const escalationCount, backlogCount, killInterval = 500, 200, 25
 	deployment := require.Value(devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: 4, LoadClientCount: 1}))

@@ -9,5 +9,6 @@ import (
 )
 
 func TestOpenTofuScripts(t *testing.T) {
+	t.Parallel()
 	testscript.Run(t, testscript.Params{Dir: "testdata/opentofu", Cmds: scriptCommands, RequireExplicitExec: true, Setup: startErrorFreeCluster(t)})
 }

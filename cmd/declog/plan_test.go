@@ -111,6 +111,7 @@ var casesByScript = map[string][]planCase{
 }
 
 func TestPlansGiveExpectedExitCodes(t *testing.T) {
+	t.Parallel()
 	directory, now := t.TempDir(), time.Now().UTC()
 	times := strings.NewReplacer("@NOW@", now.Format(time.RFC3339), "@SOON@", now.Add(8*time.Hour).Format(time.RFC3339), "@DAY@", now.AddDate(0, 0, 2).Format(time.DateOnly))
 	readPlan := func(name string) string {

@@ -16,6 +16,7 @@ import (
 )
 
 func TestRevocationReportsWhenItHoldsOnAnUnreachableValidator(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	judges, executable := require.Value(scenario.Load("testdata/error-free-judges.toml")), require.Value(exec.LookPath("declog"))
 	deployment := require.Value(devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: 4, LoadClientCount: 1, Scenario: judges}))
@@ -46,6 +47,7 @@ func TestRevocationReportsWhenItHoldsOnAnUnreachableValidator(t *testing.T) {
 }
 
 func TestRedactionCoversAProposalThatIsStillPending(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	for name, isDraft := range map[string]bool{"keys": false, "draft": true} {
 		t.Run(name, func(t *testing.T) {

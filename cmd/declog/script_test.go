@@ -60,6 +60,7 @@ var scriptCommands = map[string]func(script *testscript.TestScript, isNegated bo
 }
 
 func TestOfflineScripts(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	testscript.Run(t, testscript.Params{Dir: "testdata/offline", Cmds: scriptCommands, RequireExplicitExec: true})
 }
@@ -101,11 +102,13 @@ func startErrorFreeCluster(t *testing.T) func(*testscript.Env) error {
 
 // TestClusterScripts runs the scripts against one log, so each uses its own resources.
 func TestClusterScripts(t *testing.T) {
+	t.Parallel()
 	testscript.Run(t, testscript.Params{Dir: "testdata/cluster", Cmds: scriptCommands, RequireExplicitExec: true, Setup: startErrorFreeCluster(t)})
 }
 
 // TestGovernanceScripts gives each script its own log, because governance affects all of it.
 func TestGovernanceScripts(t *testing.T) {
+	t.Parallel()
 	paths, err := filepath.Glob("testdata/governance/*.txtar")
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found the scripts %q with error %v", paths, err)

@@ -50,10 +50,12 @@ func TestSuccessorLog(t *testing.T) {
 
 // TestSuccessorKeepsOrNamesWhatForbids covers the operators, quarantines, restrictions and holds of the old log.
 func TestSuccessorKeepsOrNamesWhatForbids(t *testing.T) {
+	t.Parallel()
 	testscript.Run(t, testscript.Params{Files: []string{"testdata/successor_state.txtar"}, Cmds: scriptCommands, RequireExplicitExec: true, Setup: startErrorFreeCluster(t)})
 }
 
 func TestSuccessorAccountsForEachFieldOfTheGovernanceState(t *testing.T) {
+	t.Parallel()
 	var actual []string
 	for field := range reflect.TypeFor[governance.State]().Fields() {
 		actual = append(actual, field.Name)
