@@ -34,7 +34,7 @@ type calibrationRun struct {
 	caseCount     int
 	generator     *workload.Generator
 	judges        *simulated.Committee
-	// cases is indexed by case number. It is empty if the votes are not retained.
+	// cases is indexed by case number, and has the votes of earlier runs. It is empty if the votes are not retained.
 	cases []judgedCase
 }
 
@@ -53,7 +53,10 @@ func measureProfiles(ctx context.Context, source *pb.Genesis, judges simulated.C
 		run.caseCount = 2 * largeCommitteeLabelCases
 	}
 	if len(validators) <= maxRetainedValidators {
-		run.cases = make([]judgedCase, run.caseCount*len(source.GetConfiguration().GetPolicies()))
+		cached := getCachedCases(source.GetConfiguration(), judges, run.caseCount)
+		cached.mutex.Lock()
+		defer cached.mutex.Unlock()
+		run.cases = cached.cases
 	}
 	provenance := fmt.Sprintf("simulated judges on %d generated cases", run.caseCount)
 	var profiles []*pb.Profile
@@ -99,6 +102,10 @@ func (r *calibrationRun) calibrateDomain(ctx context.Context, domain string, fir
 
 // judgeCase alternates between valid cases and harmful ones that meet every obligation, which are the hardest.
 func (r *calibrationRun) judgeCase(ctx context.Context, accumulator *calibration.Accumulator, domain string, index int) error {
+	if len(r.cases) > 0 && r.cases[index].verdicts != nil {
+		accumulator.AddCase(r.cases[index].id, r.cases[index].isValid, r.cases[index].verdicts)
+		return ctx.Err()
+	}
 	options := workload.Options{Kind: workload.Valid, Domain: domain}
 	if index%2 == 1 {
 		options.Kind = workload.Harmful
