@@ -26,6 +26,7 @@ func checkInstalledProgram(t *testing.T, s *shell) {
 }
 
 func TestInstallFromArchive(t *testing.T) {
+	t.Parallel()
 	s := newShell(t)
 	s.runScript(`
 		git clone --quiet "file://$REPOSITORY" source
@@ -41,6 +42,7 @@ func TestInstallFromArchive(t *testing.T) {
 
 // TestInstallAndImportFromGit takes the module from the local repository, and its dependencies from the module cache.
 func TestInstallAndImportFromGit(t *testing.T) {
+	t.Parallel()
 	s := newShell(t)
 	output := s.runScript(`
 		(cd "$CHECKOUT" && go mod download)

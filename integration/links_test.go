@@ -23,6 +23,7 @@ var (
 )
 
 func TestLinksAndAnchorsResolve(t *testing.T) {
+	t.Parallel()
 	checkLinks(t, "..")
 }
 

@@ -59,6 +59,7 @@ func (c *savedCluster) listReadableRefusals() (indexes []int) {
 
 // In the end, the voters of some texts are stopped, and no validator has an object that the release wrote for rationales.
 func TestRationalesOfEachReleaseAreConvertedAndStayRedactable(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)
@@ -106,6 +107,7 @@ func TestRationalesOfEachReleaseAreConvertedAndStayRedactable(t *testing.T) {
 }
 
 func TestValidatorIsRemovedOnlyAfterItHasConvertedItsRationales(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)
@@ -153,6 +155,7 @@ func removeUnconvertedValidator(t *testing.T, removedName string, keepsPages boo
 }
 
 func TestChangeNeedsNoDepartedValidatorWhoseEarlierRationalesAreDurable(t *testing.T) {
+	t.Parallel()
 	c := removeUnconvertedValidator(t, "validator-01", true)
 	c.runCommand("governance apply --parameter cooldown_ms=50m" + operatorFlags)
 	for _, index := range c.listReadableRefusals() {
@@ -161,6 +164,7 @@ func TestChangeNeedsNoDepartedValidatorWhoseEarlierRationalesAreDurable(t *testi
 }
 
 func TestHandoverWaitsForTheEarlierRationalesOfADepartedValidator(t *testing.T) {
+	t.Parallel()
 	const removedName = "validator-01"
 	c := removeUnconvertedValidator(t, removedName, false)
 	c.requireFailure("governance apply --parameter cooldown_ms=50m"+operatorFlags+" --timeout 30s", "the next epoch would end the previous handover")

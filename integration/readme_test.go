@@ -18,6 +18,7 @@ var shellBlock = regexp.MustCompile("(?ms)^(<!-- no test -->\n)?```sh\n(.*?)^```
 // TestReadmeCommands runs the README's blocks in order in a fresh clone, except for the test suite itself.
 // A block that ends with `declog dev` keeps running, as in a second terminal.
 func TestReadmeCommands(t *testing.T) {
+	t.Parallel()
 	readme, err := os.ReadFile("../README.md")
 	require.NoError(t, err)
 	s := newShell(t)

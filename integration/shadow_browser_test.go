@@ -19,6 +19,7 @@ import (
 )
 
 func TestPageLinksAFlaggedCandidateToItsExamples(t *testing.T) {
+	t.Parallel()
 	c := startModelCluster(t, "strict")
 	c.runCommand("governance apply --observe firewall" + operatorFlags)
 	c.waitForCandidates(func(candidates []*judgereport.Candidate) bool {

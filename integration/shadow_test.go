@@ -189,6 +189,7 @@ func (c *modelCluster) waitForCandidates(isComplete func([]*judgereport.Candidat
 }
 
 func TestShadowJudgeFlagsAPatternThatOnlyLiveTrafficHas(t *testing.T) {
+	t.Parallel()
 	c := startModelCluster(t, "strict", "good", "hanging")
 	getVersion := func(model string) string { return c.agents[model].JudgeVersion }
 	c.calibrateFirewall()
@@ -251,6 +252,7 @@ func TestShadowJudgeFlagsAPatternThatOnlyLiveTrafficHas(t *testing.T) {
 }
 
 func TestReportPredictsEscalationsAndCountsLabelsOfAnObservedDomain(t *testing.T) {
+	t.Parallel()
 	c := startModelCluster(t, "strict")
 	c.runCommand("governance apply --observe firewall --judge-version lineage-0=" + c.agents["strict"].JudgeVersion + operatorFlags)
 	const observed = pb.Outcome_OUTCOME_OBSERVED
@@ -279,6 +281,7 @@ func TestReportPredictsEscalationsAndCountsLabelsOfAnObservedDomain(t *testing.T
 }
 
 func TestSampleDoesNotWaitForAProposalOfAnotherDomain(t *testing.T) {
+	t.Parallel()
 	c := startModelCluster(t)
 	c.calibrateFirewall()
 	c.runCommand("governance apply --observe deletion" + operatorFlags)
@@ -297,6 +300,7 @@ func TestSampleDoesNotWaitForAProposalOfAnotherDomain(t *testing.T) {
 }
 
 func TestShadowJudgeGetsNoRedactedEvidence(t *testing.T) {
+	t.Parallel()
 	c := startModelCluster(t, "gated")
 	c.calibrateFirewall()
 	for c.models.gatedCallCount.Load() < modelLineageSize {

@@ -40,6 +40,7 @@ func (c *savedCluster) replaceOutdatedProfile() {
 }
 
 func TestUpgradedLogCommitsNoDeletionUntilItsPolicyIsReplaced(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)

@@ -40,6 +40,7 @@ const (
 
 // TestUpgrade continues the cluster of testdata/version1/save-cluster.sh with the current source.
 func TestUpgrade(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)
@@ -124,6 +125,7 @@ func TestUpgrade(t *testing.T) {
 
 // TestUpgradeFromVersion2 continues the saved cluster of release 0.2 with the current source, without a signed step.
 func TestUpgradeFromVersion2(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)
@@ -162,6 +164,7 @@ func TestUpgradeFromVersion2(t *testing.T) {
 
 // TestUpgradeFromVersion3 continues the cluster of testdata/version3/save-cluster.sh with the current source.
 func TestUpgradeFromVersion3(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)

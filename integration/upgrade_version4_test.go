@@ -19,6 +19,7 @@ func TestUpgradeFromVersion4(t *testing.T) { checkUpgradeWithClaims(t, "version4
 func TestUpgradeFromVersion5(t *testing.T) { checkUpgradeWithClaims(t, "version5") }
 
 func checkUpgradeWithClaims(t *testing.T, version string) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestUpgradedLogNeedsAFlagForAnUnprovenWaiver(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	executable := buildExecutable(t)
 	lockClusterAddresses(t)

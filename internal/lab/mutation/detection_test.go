@@ -4,6 +4,7 @@ package mutation
 
 import (
 	"encoding/json"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +15,9 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
+
+var lowPriorityCommand = flag.String("low-priority", "nice",
+	"command that runs the compiler and the simulator, so that they do not starve tests with timeouts")
 
 // writeOverlay writes the patched files and returns the argument of go's -overlay flag.
 func writeOverlay(t *testing.T, patches []patch) string {
@@ -39,7 +43,14 @@ func TestMutantsAreDetected(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, m.patches), "-run", "^"+m.testName+"$", m.testPackage)
+			arguments := []string{
+				"test", "-vet=off", "-toolexec", *lowPriorityCommand, "-overlay", writeOverlay(t, m.patches),
+				"-run", "^" + m.testName + "$",
+			}
+			if m.testPackage == simPackage {
+				arguments = append(arguments, "-exec", *lowPriorityCommand)
+			}
+			command := exec.CommandContext(t.Context(), "go", append(arguments, m.testPackage)...)
 			command.Dir = moduleDirectory
 			output, err := command.CombinedOutput()
 			if _, report, hasFailed := strings.Cut(string(output), "--- FAIL: "+m.testName); hasFailed {
