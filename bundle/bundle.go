@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -28,16 +27,10 @@ var (
 type Bundle struct {
 	Manifest *pb.Manifest
 	Contents [][]byte
-	// Salt is set only within validators, if NeedsSalt. It is random, is stored with the evidence, and has no effect on any digest.
+	// Salt is set only within validators. It is secret, is stored with the evidence, and has no effect on GetDigest.
 	Salt []byte
 	// Secrets is nil, or has the secret that HashContent returns for each item.
 	Secrets []signing.Digest
-}
-
-// NeedsSalt reports whether the evidence has items but no attestation, so that a guess of the items would yield all its bytes.
-func NeedsSalt(manifest *pb.Manifest) bool {
-	items := manifest.GetItems()
-	return len(items) > 0 && !slices.ContainsFunc(items, func(item *pb.Item) bool { return item.GetAttestation() != nil })
 }
 
 // Item is an input of New.

@@ -123,10 +123,16 @@ func (c *Client) submitRequest(ctx context.Context, request Request, detach bool
 	defer s.releaseIngress()
 	deliverProposal := func(isRepeated bool) (*verify.Decision, error) {
 		s.needsLookup.Store(isRepeated || s.bundle.GetSize() > maxUnaskedUploadBytes || c.pool.hasRefused(ingress))
-		return execute(ctx, c.pool, operation[*verify.Decision]{
+		delivery := operation[*verify.Decision]{
 			send: s.send, first: ingress, hedgeDelay: getHedgeDelay(s.bundle.GetSize()),
 			getDeadline: c.pool.getPhaseDeadline, rankEndpoint: c.pool.rankIngress, budget: c.pool.budget, usesFallbacks: true,
-		})
+		}
+		decision, err := execute(ctx, c.pool, delivery)
+		if errors.Is(err, errUnknownSalt) {
+			s.omitSalt()
+			return execute(ctx, c.pool, delivery)
+		}
+		return decision, err
 	}
 	var decision *verify.Decision
 	// Callers repeat the requests that are late, so further scans would add load exactly when CPU time is short.
@@ -185,8 +191,10 @@ type submission struct {
 	// deferred is set to proposal once a validator has said that its domain waits.
 	deferred atomic.Pointer[pb.Proposal]
 
-	mutex  sync.Mutex
-	signed *pb.SignedProposal
+	mutex     sync.Mutex
+	signed    *pb.SignedProposal
+	salt      []byte
+	omitsSalt bool
 }
 
 // prepareSubmission makes the checks that do not depend on the configuration in force.
@@ -222,11 +230,9 @@ func (s *submission) buildMessage() *pb.SubmitRequest {
 	defer s.mutex.Unlock()
 	nowMs, lifetimeMs := time.Now().UnixMilli(), s.client.GetLatestEpoch().Parameters.GetMaxProposalLifetimeMs()
 	if s.signed.GetExpiresAtMs() < nowMs+lifetimeMs/4 {
-		expiresAtMs := nowMs + lifetimeMs/2
-		message := signing.BuildProposalMessage(s.client.log.ID, s.proposalID, expiresAtMs)
-		s.signed = &pb.SignedProposal{Proposal: s.proposal, ExpiresAtMs: expiresAtMs, Signature: s.client.key.Sign(message)}
+		s.signProposal(nowMs + lifetimeMs/2)
 	}
-	return &pb.SubmitRequest{SignedProposal: s.signed, Evidence: s.bundle.GetEvidence(), Detach: s.detach}
+	return &pb.SubmitRequest{SignedProposal: s.signed, Evidence: s.bundle.GetEvidence(), Detach: s.detach, Salt: s.salt}
 }
 
 func (s *submission) compressMessage(message *pb.SubmitRequest) *pb.SubmitRequest {

@@ -47,7 +47,7 @@ func detachContents(ctx context.Context, request *pb.SubmitRequest) (context.Con
 	}
 	return context.WithValue(ctx, bodySuffixKey{}, suffix), &pb.SubmitRequest{
 		SignedProposal: request.GetSignedProposal(), Evidence: &pb.Evidence{Manifest: request.GetEvidence().GetManifest()},
-		Detach: request.GetDetach(), ScannedRulesId: request.GetScannedRulesId(),
+		Detach: request.GetDetach(), ScannedRulesId: request.GetScannedRulesId(), Salt: request.GetSalt(),
 	}
 }
 

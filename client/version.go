@@ -42,7 +42,7 @@ func checkValidatorVersion(next connect.UnaryFunc) connect.UnaryFunc {
 				text: fmt.Sprintf("%v, or serve its data with the current release", err),
 			}
 		}
-		return response, err
+		return response, markUnknownSalt(request, version, err)
 	}
 }
 

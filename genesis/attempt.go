@@ -2,6 +2,7 @@ package genesis
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 
 	"github.com/pilgrim-cloud/declog/justification"
@@ -31,7 +32,10 @@ func (l *Log) ParseAttempt(attempt *pb.Attempt, proposalID signing.Digest) (*jus
 	if expected := l.MatchDomain(change.WithProtocolVersion(l.GetProtocolVersion())).GetPolicyDigest(); !bytes.Equal(attempt.GetPolicyDigest(), expected) {
 		return nil, signing.Claim{}, fmt.Errorf("policy_digest is %.32x, expected %x", attempt.GetPolicyDigest(), expected)
 	}
-	message := signing.BuildProposalMessage(l.ID, proposalID, signed.GetExpiresAtMs())
+	if size := len(signed.GetSaltDigest()); size != 0 && size != sha256.Size {
+		return nil, signing.Claim{}, fmt.Errorf("salt_digest has %d bytes, expected %d", size, sha256.Size)
+	}
+	message := signing.BuildSignedProposalMessage(l.ID, proposalID, signed)
 	return change, signing.Claim{Key: client.Key, Message: message, Signature: signed.GetSignature()}, nil
 }
 

@@ -81,7 +81,7 @@ func (s State) checkCurrentSigner(signed *pb.SignedProposal) error {
 	if err != nil {
 		return err
 	}
-	message := signing.BuildProposalMessage(s.Log.ID, signing.HashProposal(signed.GetProposal()), signed.GetExpiresAtMs())
+	message := signing.BuildSignedProposalMessage(s.Log.ID, signing.HashProposal(signed.GetProposal()), signed)
 	if !s.Log.Committee.Verifier.Verify(signing.Claim{Key: client.Key, Message: message, Signature: signed.GetSignature()})[0] {
 		return fmt.Errorf("client %q no longer has the key that signed it", client.Name)
 	}

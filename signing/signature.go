@@ -29,7 +29,7 @@ func (s Scope) BuildMessage(kind string, parts ...[]byte) Digest {
 	return hashPartLists("signature/"+kind, [][]byte{s.LogID[:], epoch[:]}, parts)
 }
 
-// BuildProposalMessage returns what a client signs.
+// BuildProposalMessage returns what a client signs if it supplies no salt. See BuildSignedProposalMessage.
 func BuildProposalMessage(logID, proposalID Digest, expiresAtMs int64) Digest {
 	return Scope{LogID: logID}.BuildMessage("proposal", proposalID[:], binary.BigEndian.AppendUint64(nil, uint64(expiresAtMs)))
 }

@@ -81,7 +81,7 @@ export class Client {
   async submit(request, timeoutMs = defaultTimeoutMs) {
     const {proposal, evidence} = buildProposal(this.#options.client, request);
     const proposalId = hashMessage('proposal', 'Proposal', proposal).toString('hex');
-    const buildMessage = () => ({signed_proposal: signProposal(this.#logId, this.#key, proposal, this.#getExpiryMs()), evidence});
+    const buildMessage = () => ({...signProposal(this.#logId, this.#key, proposal, this.#getExpiryMs()), evidence});
     const deadlineMs = Date.now() + timeoutMs;
     const refusal = await scanForSecrets(this.#options.declogPath, 'Submit', {signed_proposal: {proposal}, evidence}, deadlineMs);
     if (!refusal) return this.#requestDecision('Submit', buildMessage, proposalId, deadlineMs);

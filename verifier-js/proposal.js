@@ -56,20 +56,28 @@ export function buildProposal(client, request) {
 }
 
 /**
- * Returns the message SignedProposal.
+ * Returns the fields `signed_proposal` and `salt` of a SubmitRequest. The salt is secret, and the same in each retry.
  * @param {Buffer} logId
  * @param {import('node:crypto').KeyObject} key
  * @param {Message} proposal
  * @param {bigint} expiresAtMs
  */
 export function signProposal(logId, key, proposal, expiresAtMs) {
-  return {proposal, expires_at_ms: expiresAtMs, signature: sign(null, buildProposalMessage(logId, proposal, expiresAtMs), key)};
+  const saltMessage = buildSignedMessage(logId, 'salt', 0n, hashMessage('proposal', 'Proposal', proposal));
+  const salt = hashParts('salt', sign(null, saltMessage, key));
+  const saltDigest = hashParts('salt-digest', salt);
+  const signature = sign(null, buildProposalMessage(logId, proposal, expiresAtMs, saltDigest), key);
+  return {signed_proposal: {proposal, expires_at_ms: expiresAtMs, signature, salt_digest: saltDigest}, salt};
 }
 
 /**
  * @param {Buffer} logId
  * @param {Message} proposal
  * @param {bigint} expiresAtMs
+ * @param {Buffer} saltDigest It is empty if the client supplied no salt.
  */
-export const buildProposalMessage = (logId, proposal, expiresAtMs) =>
-  buildSignedMessage(logId, 'proposal', 0n, hashMessage('proposal', 'Proposal', proposal), encodeUint64(expiresAtMs));
+export function buildProposalMessage(logId, proposal, expiresAtMs, saltDigest) {
+  const parts = [hashMessage('proposal', 'Proposal', proposal), encodeUint64(expiresAtMs)];
+  if (saltDigest.length === 0) return buildSignedMessage(logId, 'proposal', 0n, ...parts);
+  return buildSignedMessage(logId, 'salted-proposal', 0n, ...parts, saltDigest);
+}

@@ -24,7 +24,7 @@ export const getLogId = (genesisJSON) => hashMessage('genesis', 'Genesis', decod
  * @param {Message[]} clients
  * @param {Message} signedProposal
  */
-function verifyProposal(logId, clients, {proposal, expires_at_ms: expiresAtMs, signature}) {
+function verifyProposal(logId, clients, {proposal, expires_at_ms: expiresAtMs, signature, salt_digest: saltDigest}) {
   const client = clients.find(({name}) => name === proposal.client);
   requireCondition(client?.roles.includes('ROLE_PROPOSER') && client, 'the client is not a proposer');
   requireCondition(!client.roles.includes('ROLE_CANARY'), 'canaries are not supported, and authorize nothing');
@@ -33,7 +33,7 @@ function verifyProposal(logId, clients, {proposal, expires_at_ms: expiresAtMs, s
   const {resource} = proposal.change;
   requireCondition(client.resources.length === 0 || client.resources.some((/** @type {string} */ pattern) => matchResource(pattern, resource)),
     'the resource is outside the scope of the client');
-  verifySignature(client, buildProposalMessage(logId, proposal, expiresAtMs), signature);
+  verifySignature(client, buildProposalMessage(logId, proposal, expiresAtMs, saltDigest), signature);
 }
 
 /**

@@ -162,7 +162,7 @@ func (d *Decision) verifyClientSignature(signed *pb.SignedProposal) error {
 	}
 	claim := signing.Claim{
 		Key:       d.client.Key,
-		Message:   signing.BuildProposalMessage(d.Configuration.ID, d.ProposalID, signed.GetExpiresAtMs()),
+		Message:   signing.BuildSignedProposalMessage(d.Configuration.ID, d.ProposalID, signed),
 		Signature: signed.GetSignature(),
 	}
 	if !d.Configuration.Committee.Verifier.Verify(claim)[0] {

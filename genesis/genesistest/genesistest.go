@@ -197,6 +197,16 @@ func (f *Fixture) SignProposal(proposal *pb.Proposal, expiresAtMs int64) *pb.Sig
 	return &pb.SignedProposal{Proposal: proposal, ExpiresAtMs: expiresAtMs, Signature: f.Client.Sign(message)}
 }
 
+// DeriveSalt returns the salt that the fixture's client sends with proposal.
+func (f *Fixture) DeriveSalt(proposal *pb.Proposal) []byte {
+	return signing.DeriveSalt(f.Log.ID, f.Client, signing.HashProposal(proposal))
+}
+
+// SignSaltedProposal is SignProposal with the digest of DeriveSalt.
+func (f *Fixture) SignSaltedProposal(proposal *pb.Proposal, expiresAtMs int64) *pb.SignedProposal {
+	return signing.SignSaltedProposal(f.Log.ID, f.Client, proposal, f.DeriveSalt(proposal), expiresAtMs)
+}
+
 // SignAction signs action with the keys of the named operators.
 func (f *Fixture) SignAction(action *pb.Action, operators ...string) *pb.SignedAction {
 	signed := &pb.SignedAction{Action: action}

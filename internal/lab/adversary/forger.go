@@ -35,7 +35,7 @@ func newForgedAttempts(a *Adversary) strategy {
 			if attemptEdits[a.random.IntN(len(attemptEdits))](attempt); proto.Equal(attempt, original) {
 				continue
 			}
-			a.config.Network.Broadcast(runloop.LaneBulk, wrapPushes(&pb.Push{Attempt: signing.Marshal(attempt), Packed: push.GetPacked(), Checker: true}))
+			a.config.Network.Broadcast(runloop.LaneBulk, wrapPushes(&pb.Push{Attempt: signing.Marshal(attempt), Packed: push.GetPacked(), Salt: push.GetSalt(), Checker: true}))
 			a.sendToLeader(wrapBallot(a.signBallot([]*pb.Attempt{attempt}, nil)))
 		}
 	}

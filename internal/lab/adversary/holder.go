@@ -65,7 +65,7 @@ func newInconsistentShards(a *Adversary) strategy {
 		for _, push := range batch.GetPushes() {
 			forged := ensureForgery(push.GetAttempt())
 			shard := forged.shards[peer]
-			pushes = append(pushes, &pb.Push{Attempt: forged.attempt, ShardData: shard.GetData(), ShardProof: shard.GetProof(), Packed: push.GetPacked(), Checker: push.GetChecker()})
+			pushes = append(pushes, &pb.Push{Attempt: forged.attempt, ShardData: shard.GetData(), ShardProof: shard.GetProof(), Packed: push.GetPacked(), Salt: push.GetSalt(), Checker: push.GetChecker()})
 		}
 		return wrapPushes(pushes...)
 	}}

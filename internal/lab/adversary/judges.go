@@ -53,7 +53,7 @@ func newJudgeFlood(a *Adversary) strategy {
 			var pushes []*pb.Push
 			for range unsignedPushesPerBurst {
 				attempt.SignedProposal.Proposal.IdempotencyKey = strconv.Itoa(a.random.Int())
-				pushes = append(pushes, &pb.Push{Attempt: signing.Marshal(attempt), Packed: template.GetPacked()})
+				pushes = append(pushes, &pb.Push{Attempt: signing.Marshal(attempt), Packed: template.GetPacked(), Salt: template.GetSalt()})
 			}
 			lineage := a.findTargetLineage()
 			for peer, validator := range a.config.Log.Validators {

@@ -93,13 +93,18 @@ var mutants = []mutant{
 		"./internal/protocol/ledger", "TestRationaleBundleNeedsAQuorumOfHoldersAndMoreThanFCheckers", "bundles with f checkers",
 	},
 	{
-		"evidence without an attestation gets a salt",
-		[]patch{{"internal/server/evidence/push.go", "; bundle.NeedsSalt(b.Manifest) {", "; false {"}},
-		simPackage, "TestGuessedEvidenceWithoutAttestationsDecryptsNoRationale", "expected ErrNotDurable",
+		"the key of a rationale depends on the salt",
+		[]patch{{"internal/server/rationale/cipher.go", ", evidence.Salt))", ", nil))"}},
+		simPackage, "TestGuessedEvidenceWithKnownAttestationsDecryptsNoRationale", "expected ErrNotDurable",
+	},
+	{
+		"all attempts of a proposal have one salt_digest",
+		[]patch{{"internal/protocol/ledger/admission.go", "p != nil && !bytes.Equal(p.signed.GetSaltDigest()", "false && !bytes.Equal(p.signed.GetSaltDigest()"}},
+		"./internal/protocol/ledger", "TestAttemptWithAnotherSaltIsIgnoredUntilTheProposalExpires", "ignored",
 	},
 	{
 		"a rationale waits until its salt is final",
-		[]patch{{"internal/server/voting/salt.go", "return t.hasSaltedKey &&", "return false &&"}},
+		[]patch{{"internal/server/voting/salt.go", "GetSaltDigest()) == 0 &&", "GetSaltDigest()) < 0 &&"}},
 		simPackage, "TestRationalesSurviveASaltedAttemptThatNeverBecomesAvailable", "is unreadable",
 	},
 	{

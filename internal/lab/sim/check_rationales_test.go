@@ -202,7 +202,7 @@ func (n *node) searchRationale(queries ...rationale.Query) (content []byte, resu
 func replaceKeys(queries []rationale.Query, evidence *bundle.Bundle) []rationale.Query {
 	queries = slices.Clone(queries)
 	for index := range queries {
-		queries[index].Key, queries[index].NeedsSalt = rationale.DeriveKey(evidence), false
+		queries[index].Key = rationale.DeriveKey(evidence)
 	}
 	return queries
 }
@@ -212,9 +212,6 @@ func (n *node) findRationale(decision *verify.Decision, author int) error {
 	text := n.findSignedText(decision, author)
 	if len(text.queries) == 0 {
 		return fmt.Errorf("%w: entry %d has no text of validator %d", rationale.ErrNotDurable, decision.Index, author)
-	}
-	for index := range text.queries {
-		text.queries[index].NeedsSalt = true
 	}
 	content, err := n.searchRationale(text.queries...)
 	if err == nil {

@@ -33,6 +33,8 @@ type requestOptions struct {
 	mayEscalate bool
 	// isDetached clients stop retrying once an honest validator reports that the evidence is stored.
 	isDetached bool
+	// omitsSalt leaves the salt to each ingress.
+	omitsSalt bool
 	// reusedKey, if not empty, is the idempotency key of another request.
 	reusedKey  string
 	hedgeDelay time.Duration
@@ -157,9 +159,15 @@ func (r *request) recordVerdict(validator int, verdict pb.Verdict) {
 func (r *request) buildMessage() *pb.SubmitRequest {
 	nowMs, validityMs := startTimeMs+r.now.Milliseconds(), r.log.Parameters.GetMaxProposalLifetimeMs()/2
 	if r.signed.GetExpiresAtMs() < nowMs+validityMs/2 {
-		r.signed = r.fixture.SignProposal(r.proposal, nowMs+validityMs)
+		if r.signed = r.fixture.SignSaltedProposal(r.proposal, nowMs+validityMs); r.omitsSalt {
+			r.signed = r.fixture.SignProposal(r.proposal, nowMs+validityMs)
+		}
 	}
-	return &pb.SubmitRequest{SignedProposal: r.signed, Evidence: r.source.Bundle.GetEvidence(), Detach: r.isDetached}
+	message := &pb.SubmitRequest{SignedProposal: r.signed, Evidence: r.source.Bundle.GetEvidence(), Detach: r.isDetached}
+	if len(r.signed.GetSaltDigest()) > 0 {
+		message.Salt = r.fixture.DeriveSalt(r.proposal)
+	}
+	return message
 }
 
 // sendAttempt submits to the next node. Earlier attempts stay outstanding, and every answer is checked.

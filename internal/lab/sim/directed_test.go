@@ -157,7 +157,7 @@ func forgeAttempt(template *pb.Push, number int) (*pb.Attempt, *pb.Push) {
 	attempt := &pb.Attempt{}
 	requireNoError(signing.Unmarshal(template.GetAttempt(), attempt))
 	attempt.SignedProposal.Proposal.IdempotencyKey = fmt.Sprint("unsigned-", number)
-	return attempt, &pb.Push{Attempt: signing.Marshal(attempt), Packed: template.GetPacked()}
+	return attempt, &pb.Push{Attempt: signing.Marshal(attempt), Packed: template.GetPacked(), Salt: template.GetSalt()}
 }
 
 // restartWithConfig restarts n. From then on, edit modifies the replica configuration of each of its processes.

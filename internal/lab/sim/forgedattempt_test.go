@@ -50,7 +50,7 @@ func TestRetryReplacesAnAvailableForgedAttempt(t *testing.T) {
 		attempt := &pb.Attempt{}
 		requireNoError(signing.Unmarshal(recorded.GetAttempt(), attempt))
 		attempt.SignedProposal.ExpiresAtMs--
-		forger.process.Broadcast(runloop.LaneBulk, wrapPushes(&pb.Push{Attempt: signing.Marshal(attempt), Packed: recorded.GetPacked(), Checker: true}))
+		forger.process.Broadcast(runloop.LaneBulk, wrapPushes(&pb.Push{Attempt: signing.Marshal(attempt), Packed: recorded.GetPacked(), Salt: recorded.GetSalt(), Checker: true}))
 		signed := ballot.Sign(s.log.Committee.Scope, forger.process, &pb.Ballot{Validator: uint32(forger.validator), Attempts: []*pb.Attempt{attempt}}, nil)
 		forger.process.Send(leader.validator, runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_Ballot{Ballot: signed}})
 		s.runUntil(commitDeadline, pollInterval, func() error {

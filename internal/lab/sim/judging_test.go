@@ -45,7 +45,9 @@ func (n *node) pushCopy(template *pb.Push, number int, edit func(*pb.Attempt)) *
 // signUnavailable signs as a colluding client would. Its shard root keeps the attempt from becoming available.
 func (s *simulation) signUnavailable(attempt *pb.Attempt) {
 	root := signing.Hash("root", fmt.Append(nil, s.random.Uint64()))
-	attempt.SignedProposal = s.fixture.SignProposal(attempt.GetSignedProposal().GetProposal(), attempt.GetSignedProposal().GetExpiresAtMs())
+	signed := attempt.GetSignedProposal()
+	message := signing.BuildSignedProposalMessage(s.log.ID, signing.HashProposal(signed.GetProposal()), signed)
+	signed.Signature = s.fixture.Client.Sign(message)
 	attempt.Encoding.ShardRoot = root[:]
 }
 

@@ -76,7 +76,7 @@ func (n *node) recordFirstPush(recorded *pb.Push) {
 
 // orderWithoutSearch has liar push the recorded bundle with attempt to all validators, and order it.
 func (s *simulation) orderWithoutSearch(liar *node, attempt *pb.Attempt, recorded *pb.Push) {
-	batch := &pb.PushBatch{Pushes: []*pb.Push{{Attempt: signing.Marshal(attempt), Packed: recorded.GetPacked(), Checker: true}}}
+	batch := &pb.PushBatch{Pushes: []*pb.Push{{Attempt: signing.Marshal(attempt), Packed: recorded.GetPacked(), Salt: recorded.GetSalt(), Checker: true}}}
 	liar.process.Broadcast(runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Evidence{Evidence: &pb.EvidenceMessage{Body: &pb.EvidenceMessage_PushBatch{PushBatch: batch}}}})
 	signed := ballot.Sign(s.log.Committee.Scope, liar.process, &pb.Ballot{Validator: uint32(liar.validator), Attempts: []*pb.Attempt{attempt}}, nil)
 	liar.process.Send(s.getLeader(s.getTerm()).validator, runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_Ballot{Ballot: signed}})
@@ -105,7 +105,7 @@ func (s *simulation) submitAttestedWithHedgeDelay(issuedAtMs int64, hedgeDelay t
 		simulation: s, requestOptions: requestOptions{hedgeDelay: hedgeDelay}, source: source, proposal: buildProposal(source, "retried"),
 		createdAtMs: issuedAtMs, staleAtMs: issuedAtMs + evidenceLifetime.Milliseconds(),
 	}
-	r.proposalID, r.signed = signing.HashProposal(r.proposal), s.fixture.SignProposal(r.proposal, issuedAtMs+s.log.Parameters.GetMaxProposalLifetimeMs()/2)
+	r.proposalID, r.signed = signing.HashProposal(r.proposal), s.fixture.SignSaltedProposal(r.proposal, issuedAtMs+s.log.Parameters.GetMaxProposalLifetimeMs()/2)
 	s.requests, s.requestsByID[r.proposalID] = append(s.requests, r), r
 	r.sendAttempt()
 	return r
@@ -122,7 +122,7 @@ func (r *request) checkRetry() {
 	admitter, result := r.nodes[0].process.replica.GetIngress(), errors.New("the retry has no answer")
 	// The ledger time of an idle log can lag by more than half of the short lifetime.
 	lifetimeMs, ledgerTimeMs := r.log.Parameters.GetMaxProposalLifetimeMs(), r.nodes[0].process.replica.GetLedgerTimeMs()
-	r.signed = r.fixture.SignProposal(r.proposal, min(startTimeMs+r.now.Milliseconds()+lifetimeMs/2, ledgerTimeMs+lifetimeMs))
+	r.signed = r.fixture.SignSaltedProposal(r.proposal, min(startTimeMs+r.now.Milliseconds()+lifetimeMs/2, ledgerTimeMs+lifetimeMs))
 	admitter.Submit(require.Value(admitter.Prepare(r.buildMessage())), ingress.Waiter{OnDone: func(index uint64, err error) {
 		if result = err; err == nil && index != r.receipt.GetEntry().GetIndex() {
 			r.failf("the retry is decided at index %d, expected %d", index, r.receipt.GetEntry().GetIndex())

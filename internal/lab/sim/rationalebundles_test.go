@@ -42,14 +42,14 @@ const queuedText = "a text that awaits its dispersal"
 // queueRationales gives the node queuedText on each decision.
 func (n *node) queueRationales(decisions ...*verify.Decision) {
 	for _, decision := range decisions {
-		key := rationale.DeriveKey(n.requestsByID[decision.ProposalID].source.Bundle)
+		key := rationale.DeriveKey(n.requestsByID[decision.ProposalID].getStoredBundle())
 		n.getRunning().store.QueueRationale(key.EncryptText([]byte(queuedText), decision.Entry.GetHeight()))
 	}
 }
 
 // findQueuedRationale searches as for a vote of an earlier release, whose ballot names no bundle.
 func (n *node) findQueuedRationale(decision *verify.Decision, author int) error {
-	content, err := n.searchRationale(rationale.Query{Entry: decision.Entry, Voter: author, Digest: sha256.Sum256([]byte(queuedText)), NeedsSalt: true})
+	content, err := n.searchRationale(rationale.Query{Entry: decision.Entry, Voter: author, Digest: sha256.Sum256([]byte(queuedText))})
 	if err == nil && string(content) != queuedText {
 		n.failf("%v returned the rationale %q, expected %q", n, content, queuedText)
 	}
@@ -176,10 +176,13 @@ func TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle(t *testi
 				leaked.redactBundle()
 				s.checkRationales([]*verify.Decision{spared, redacted}, s.nodes[0], s.nodes[1:7])
 
-				if _, err := reader.searchRationale(replaceKeys(secret.queries, leaked.source.Bundle)...); err != nil {
+				if _, err := reader.searchRationale(replaceKeys(secret.queries, leaked.source.Bundle)...); err == nil {
+					s.failf("the redacted evidence without its salt decrypts the text")
+				}
+				if _, err := reader.searchRationale(replaceKeys(secret.queries, leaked.getStoredBundle())...); err != nil {
 					s.failf("the control with the key of the redacted entry returned error %v, expected the text", err)
 				}
-				if _, err := reader.searchRationale(replaceKeys(secret.queries, sparedRequest.source.Bundle)...); !errors.Is(err, rationale.ErrNotDurable) {
+				if _, err := reader.searchRationale(replaceKeys(secret.queries, sparedRequest.getStoredBundle())...); !errors.Is(err, rationale.ErrNotDurable) {
 					s.failf("the search with the key of another entry returned error %v, expected ErrNotDurable", err)
 				}
 				s.network.dropsMessage = nil

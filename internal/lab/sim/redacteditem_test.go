@@ -29,7 +29,9 @@ func TestLyingIngressCannotAddAnEntryWithARedactedItem(t *testing.T) {
 		s.requestsByID[repeated.proposalID] = repeated
 		attempt := &pb.Attempt{}
 		requireNoError(signing.Unmarshal(recorded.GetAttempt(), attempt))
-		attempt.SignedProposal = repeated.buildMessage().GetSignedProposal()
+		expiresAtMs := repeated.buildMessage().GetSignedProposal().GetExpiresAtMs()
+		attempt.SignedProposal = signing.SignSaltedProposal(
+			s.log.ID, s.fixture.Client, repeated.proposal, recorded.GetSalt(), expiresAtMs)
 		s.orderWithoutSearch(liar, attempt, recorded)
 		if s.runFor(commitDeadline); repeated.endorsedBy.IsEmpty() {
 			s.failf("no validator has judged the attempt")

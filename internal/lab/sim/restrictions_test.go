@@ -121,7 +121,7 @@ func TestLyingIngressCannotDropADependency(t *testing.T) {
 					return message
 				}
 				if message = nil; !isForged[id] && len(push.GetPacked()) > 0 {
-					recorded := &pb.Push{Packed: slices.Clone(push.GetPacked())}
+					recorded := &pb.Push{Packed: slices.Clone(push.GetPacked()), Salt: push.GetSalt()}
 					isForged[id], attempt.EvidenceSummary, forgedCount = true, nil, forgedCount+1
 					s.runAfter(100*time.Millisecond, func() { s.orderWithoutSearch(liar, attempt, recorded) })
 				}

@@ -30,6 +30,13 @@ func (s *simulation) decideUnattested(options requestOptions) (*request, *verify
 	return submitted, s.checker.entries[submitted.receipt.GetEntry().GetIndex()]
 }
 
+// getStoredBundle returns the request's evidence with the salt of its client.
+func (r *request) getStoredBundle() *bundle.Bundle {
+	stored := *r.source.Bundle
+	stored.Salt = r.fixture.DeriveSalt(r.proposal)
+	return &stored
+}
+
 // listAuthors returns the validators that have a rationale on the decision. It requires that another one can read each.
 func (s *simulation) listAuthors(decision *verify.Decision) (authors []int) {
 	for _, text := range s.listSignedTexts(decision) {
@@ -45,18 +52,44 @@ func (s *simulation) listAuthors(decision *verify.Decision) (authors []int) {
 	return authors
 }
 
+// requireGuessFails requires that the submitted evidence does not suffice for the text of a voter.
+func (s *simulation) requireGuessFails(submitted *request, decision *verify.Decision) {
+	queries := replaceKeys(s.findSignedText(decision, s.listAuthors(decision)[0]).queries, submitted.source.Bundle)
+	if _, err := s.nodes[1].searchRationale(queries...); !errors.Is(err, rationale.ErrNotDurable) {
+		s.failf("the search with the guessed evidence returned error %v, expected ErrNotDurable", err)
+	}
+}
+
 func TestGuessedEvidenceWithoutAttestationsDecryptsNoRationale(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startClusterWithoutAttestors()
-		submitted, decision := s.decideUnattested(requestOptions{})
-		queries := s.findSignedText(decision, s.listAuthors(decision)[0]).queries
-		if _, searchErr := s.nodes[1].searchRationale(replaceKeys(queries, submitted.source.Bundle)...); !errors.Is(searchErr, rationale.ErrNotDurable) {
-			s.failf("the search with the guessed evidence returned error %v, expected ErrNotDurable", searchErr)
+		s.requireGuessFails(s.decideUnattested(requestOptions{omitsSalt: true}))
+	})
+}
+
+// V4-21: the attestations of the guessed evidence may be those of another, readable entry.
+func TestGuessedEvidenceWithKnownAttestationsDecryptsNoRationale(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 7, retention: longRetention})
+		for _, omitsSalt := range []bool{false, true} {
+			submitted := s.submit(requestOptions{omitsSalt: omitsSalt})
+			s.runUntilAnswered()
+			s.runFor(dispersalDeadline)
+			s.requireGuessFails(submitted, s.checker.entries[submitted.receipt.GetEntry().GetIndex()])
 		}
 	})
 }
 
 func TestRationalesSurviveASaltedAttemptThatNeverBecomesAvailable(t *testing.T) {
+	loseFirstAttempt(t, requestOptions{hedgeDelay: time.Second, omitsSalt: true})
+}
+
+func TestRationalesSurviveALostAttemptWithTheSaltOfTheClient(t *testing.T) {
+	loseFirstAttempt(t, requestOptions{hedgeDelay: time.Second})
+}
+
+// loseFirstAttempt delivers the first attempt to two readers only, and requires that all rationales are readable.
+func loseFirstAttempt(t *testing.T, options requestOptions) {
 	runScenario(t, func(s *simulation) {
 		s.startClusterWithoutAttestors()
 		var firstAttempt []byte
@@ -73,7 +106,7 @@ func TestRationalesSurviveASaltedAttemptThatNeverBecomesAvailable(t *testing.T) 
 			isRetried = isRetried || !isFirst
 			return isFirst && pushCount > 2
 		}
-		_, decision := s.decideUnattested(requestOptions{hedgeDelay: time.Second})
+		_, decision := s.decideUnattested(options)
 		if s.listAuthors(decision); !isRetried {
 			s.failf("the first attempt was decided")
 		}

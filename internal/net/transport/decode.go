@@ -32,7 +32,8 @@ func decodePushBatch(encoded []byte) *pb.PeerMessage {
 	for index := range pushes {
 		push, fields := &pushes[index], wire.NewReader(list.ReadMessage(1))
 		push.Attempt, push.ShardData, push.Packed = bytes.Clone(fields.ReadBytes(1)), bytes.Clone(fields.ReadBytes(2)), bytes.Clone(fields.ReadBytes(3))
-		if push.ShardProof, push.Checker = bytes.Clone(fields.ReadBytes(4)), fields.ReadBool(5); fields.Finish() != nil {
+		push.ShardProof, push.Checker = bytes.Clone(fields.ReadBytes(4)), fields.ReadBool(5)
+		if push.Salt = bytes.Clone(fields.ReadBytes(20)); fields.Finish() != nil {
 			return nil
 		}
 		decoded.batch.Pushes = append(decoded.batch.Pushes, push)

@@ -11,6 +11,7 @@ import (
 
 func FuzzPushBatchDecodesAsWithTheLibrary(f *testing.F) {
 	full := &pb.Push{Attempt: []byte("attempt"), ShardData: []byte("shard"), ShardProof: []byte("proof"), Packed: []byte("packed"), Checker: true}
+	full.Salt = []byte("salt")
 	batch := &pb.PushBatch{Pushes: []*pb.Push{full, {}, {Attempt: []byte("other")}, full, full}}
 	valid := signing.Marshal(&pb.PeerMessage{Body: &pb.PeerMessage_Evidence{Evidence: &pb.EvidenceMessage{Body: &pb.EvidenceMessage_PushBatch{PushBatch: batch}}}})
 	if decodePushBatch(valid) == nil {

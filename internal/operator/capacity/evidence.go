@@ -108,6 +108,7 @@ func (s *sample) generateProposal(ingress *evidence.Service, index int) (sampled
 	if err != nil {
 		return sampledProposal{}, nil, err
 	}
+	source.Bundle.Salt = signing.HashSalt(fmt.Append(nil, index)) // A random salt would make the estimate vary.
 	encoded, err := ingress.Encode(s.fixture.Log, source.Bundle)
 	if err != nil {
 		return sampledProposal{}, nil, err
@@ -119,7 +120,7 @@ func (s *sample) generateProposal(ingress *evidence.Service, index int) (sampled
 
 func (s *sample) buildAttempt(sampled sampledProposal, timeMs int64) *pb.Attempt {
 	return &pb.Attempt{
-		SignedProposal: s.fixture.SignProposal(sampled.proposal, timeMs+s.fixture.Log.Parameters.GetMaxProposalLifetimeMs()/2),
+		SignedProposal: s.fixture.SignSaltedProposal(sampled.proposal, timeMs+s.fixture.Log.Parameters.GetMaxProposalLifetimeMs()/2),
 		Encoding:       sampled.encoding, PolicyDigest: s.fixture.Log.FindDomain(sampled.source.Domain).Policy.Digest[:],
 		ItemFingerprints: bundle.EncodeFingerprints(sampled.source.Bundle.Manifest, sampled.source.Change.GetResource()),
 	}

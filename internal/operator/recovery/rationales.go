@@ -44,6 +44,13 @@ func (s *Source) writeRationales(path string, certificate *pb.Certificate, finde
 	if err != nil {
 		return false, err
 	}
+	// Otherwise the finder would restore the evidence for each text. If that fails, it reports the error for each.
+	if evidence, err := s.readBundle(certificate.GetEntry()); err == nil {
+		key := rationale.DeriveKey(evidence)
+		for index := range queries {
+			queries[index].Key = key
+		}
+	}
 	var earlier, file rationaleFile
 	if content, err := os.ReadFile(path); err == nil {
 		_ = json.Unmarshal(content, &earlier) // A text is used only if it has the signed digest.

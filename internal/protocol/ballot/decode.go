@@ -120,6 +120,7 @@ func DecodeAttempt(encoded []byte) (*pb.Attempt, AttemptBytes, error) {
 	signedReader := wire.NewReader(parts.SignedProposal)
 	parts.Proposal = signedReader.ReadMessage(1)
 	signed.Proposal, signed.ExpiresAtMs, signed.Signature = selectIfPresent(parts.Proposal, proposal), int64(signedReader.ReadUint64(2)), signedReader.ReadBytes(3)
+	signed.SaltDigest = signedReader.ReadBytes(4)
 
 	proposalReader := wire.NewReader(parts.Proposal)
 	proposal.Version, proposal.Client, proposal.IdempotencyKey = proposalReader.ReadUint32(1), proposalReader.ReadString(2), proposalReader.ReadString(3)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -218,6 +219,10 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 		// A client chooses its expiry, and a leader can withhold a dissent until then. So an expired proposal always counts.
 		l.removeProposal(p, l.isStale(p) && p.needsVotes() || l.hasUsedInterruptedDraw(p))
 		p = nil
+	}
+	// Votes count for all attempts and the log keeps one bundle, so a second salt could make their rationales unreadable.
+	if p != nil && !bytes.Equal(p.signed.GetSaltDigest(), signed.GetSaltDigest()) {
+		return fmt.Errorf("%w: proposal %s has another salt_digest until it is decided or expires", ErrTooManyPending, p.id)
 	}
 	replaced, err := l.findReplacedAttempt(p, signed, ingress)
 	if err == nil && replaced == nil {

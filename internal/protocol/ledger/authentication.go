@@ -77,6 +77,7 @@ type authenticityKey struct {
 	expiresAtMs             int64
 	configurationSequence   uint64
 	signature, policyDigest string
+	saltDigest              string
 }
 
 // authenticityCache holds the results of AttemptVerifier for one block.
@@ -91,6 +92,7 @@ func (s authenticitySubject) getKey() authenticityKey {
 	return authenticityKey{
 		proposalID: s.proposalID, expiresAtMs: signed.GetExpiresAtMs(), configurationSequence: s.log.Sequence,
 		signature: string(signed.GetSignature()), policyDigest: string(s.attempt.GetPolicyDigest()),
+		saltDigest: string(signed.GetSaltDigest()),
 	}
 }
 

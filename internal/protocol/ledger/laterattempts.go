@@ -35,7 +35,8 @@ func hasVersion6Field(body *pb.Ballot) bool {
 	}
 	return slices.ContainsFunc(body.GetAttempts(), func(attempt *pb.Attempt) bool {
 		source := attempt.GetSignedProposal().GetProposal()
-		return source.GetExecutionId() != "" || source.GetProposedAtMs() != 0
+		return source.GetExecutionId() != "" || source.GetProposedAtMs() != 0 ||
+			len(attempt.GetSignedProposal().GetSaltDigest()) > 0
 	})
 }
 
@@ -43,8 +44,11 @@ func hasVersion6Field(body *pb.Ballot) bool {
 func clearVersion6ProposalFields(signed *pb.SignedAction) {
 	_ = protorange.Range(signed.ProtoReflect(), func(path protopath.Values) error { // The function returns no error.
 		if message, isMessage := path.Index(-1).Value.Interface().(protoreflect.Message); isMessage {
-			if proposal, isProposal := message.Interface().(*pb.Proposal); isProposal {
-				proposal.ExecutionId, proposal.ProposedAtMs = "", 0
+			switch typed := message.Interface().(type) {
+			case *pb.Proposal:
+				typed.ExecutionId, typed.ProposedAtMs = "", 0
+			case *pb.SignedProposal:
+				typed.SaltDigest = nil
 			}
 		}
 		return nil

@@ -107,7 +107,8 @@ func TestBadRequestsGetTypedErrorsAndNoEntry(t *testing.T) {
 	require.Value(service.Submit(c.ctx, require.Value(c.client.SignRequest(first, false))))
 
 	signAgain := func(r *pb.SubmitRequest, validity time.Duration) {
-		r.SignedProposal = c.SignProposal(r.SignedProposal.Proposal, time.Now().Add(validity).UnixMilli())
+		r.SignedProposal = c.SignSaltedProposal(r.SignedProposal.Proposal, time.Now().Add(validity).UnixMilli())
+		r.Salt = c.DeriveSalt(r.SignedProposal.Proposal)
 	}
 	for name, testCase := range map[string]struct {
 		edit     func(*pb.SubmitRequest)

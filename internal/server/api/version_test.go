@@ -26,6 +26,8 @@ func TestEarlierClientIsRefusedBeforeItsProposalIsAdmitted(t *testing.T) {
 	}
 	logID := setHeader(rpc.LogIDHeader, c.Log.ID)
 	request := require.Value(c.client.SignRequest(c.newRequest(0, workload.Valid), false))
+	signed := request.GetSignedProposal()
+	request.SignedProposal, request.Salt = c.SignProposal(signed.GetProposal(), signed.GetExpiresAtMs()), nil
 	for _, test := range []struct {
 		service      declogv1connect.DecisionServiceClient
 		expectedText string
@@ -46,7 +48,7 @@ func TestEarlierClientIsRefusedBeforeItsProposalIsAdmitted(t *testing.T) {
 			t.Errorf("a refused client has submitted a proposal: %v", status)
 		}
 	}
-	// The fixture's profiles have fields of version 6, but its usual entries have none.
+	// The fixture's profiles have fields of version 6, but the entry of a proposal without a salt has none.
 	version5 := connectWithoutCompression(logID)
 	require.ErrorContains(t, getError(version5.Submit(c.ctx, request)), "nothing was submitted")
 	for _, service := range []declogv1connect.DecisionServiceClient{
@@ -60,4 +62,6 @@ func TestEarlierClientIsRefusedBeforeItsProposalIsAdmitted(t *testing.T) {
 	if page := require.Value(version5.ReadLog(c.ctx, &pb.ReadLogRequest{})); len(page.GetRange().GetEntries()) != 1 {
 		t.Errorf("a client of version 5 reads %v, expected one entry", page.GetRange())
 	}
+	salted := require.Value(c.client.Submit(c.ctx, c.newRequest(1, workload.Valid)))
+	require.ErrorContains(t, getError(version5.GetDecision(c.ctx, selectIndex(salted.Index))), "upgrade the client")
 }

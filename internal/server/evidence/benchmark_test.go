@@ -100,7 +100,7 @@ func newBenchmarkCluster(shape workload.Shape) *benchmarkCluster {
 		s := newSubmission(fixture, generated.Bundle, &Encoded{})
 		proposal := s.attempt.GetSignedProposal().GetProposal()
 		proposal.Change = generated.Change
-		s = s.withProposal(fixture.SignProposal(proposal, int64(index)))
+		s = s.withProposal(signProposal(fixture, proposal, int64(index)))
 		s.attempt.PolicyDigest = fixture.Log.FindDomain(generated.Domain).GetPolicyDigest()
 		s.attempt.EvidenceSummary = bundle.SummarizeEvidence(generated.Bundle.Manifest, generated.Change.GetResource())
 		s.attempt.ItemFingerprints = bundle.EncodeFingerprints(generated.Bundle.Manifest, generated.Change.GetResource())
@@ -145,7 +145,7 @@ func (c *benchmarkCluster) runBlock(submissions []submission, batchSize int, ran
 		ingress := c.services[self]
 		recipients.Timely = recipients.Readers
 		for _, s := range batch {
-			encoded := mustCreate(ingress.Encode(ingress.config.Log, s.bundle))
+			encoded := mustCreate(ingress.Encode(ingress.config.Log, withTestSalt(s.bundle)))
 			s.attempt.Encoding = encoded.Encoding
 			ingress.Push(s.attempt, encoded, recipients)
 		}

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -178,6 +179,16 @@ func (c *cluster) newBundle(extraItems ...bundle.Item) *bundle.Bundle {
 	return b
 }
 
+var testSalt = bytes.Repeat([]byte{7}, saltSize)
+
+func signProposal(fixture *genesistest.Fixture, proposal *pb.Proposal, expiresAtMs int64) *pb.SignedProposal {
+	return signing.SignSaltedProposal(fixture.Log.ID, fixture.Client, proposal, testSalt, expiresAtMs)
+}
+
+func withTestSalt(b *bundle.Bundle) *bundle.Bundle {
+	return &bundle.Bundle{Manifest: b.Manifest, Contents: b.Contents, Salt: testSalt}
+}
+
 func newSubmission(fixture *genesistest.Fixture, b *bundle.Bundle, encoded *Encoded) submission {
 	digest := b.GetDigest()
 	proposal := &pb.Proposal{
@@ -189,7 +200,7 @@ func newSubmission(fixture *genesistest.Fixture, b *bundle.Bundle, encoded *Enco
 	for offset := range max(validatorCount/4, 2) {
 		recipients.Checkers.Add((int(digest[0]) + offset) % validatorCount)
 	}
-	return submission{encoded: encoded, bundle: b, recipients: recipients}.withProposal(fixture.SignProposal(proposal, 0))
+	return submission{encoded: encoded, bundle: b, recipients: recipients}.withProposal(signProposal(fixture, proposal, 0))
 }
 
 // withProposal returns another attempt with the same evidence.
@@ -200,7 +211,7 @@ func (s submission) withProposal(signed *pb.SignedProposal) submission {
 }
 
 func (n *node) prepareSubmission(b *bundle.Bundle) submission {
-	encoded, err := n.Encode(n.config.Log, b)
+	encoded, err := n.Encode(n.config.Log, withTestSalt(b))
 	if err != nil {
 		n.cluster.t.Fatal(err)
 	}
@@ -210,6 +221,10 @@ func (n *node) prepareSubmission(b *bundle.Bundle) submission {
 // forgeSubmission pushes b under the shards of committed, without any inspection.
 func (n *node) forgeSubmission(b *bundle.Bundle, committed []byte) submission {
 	verified, _ := n.codec.packBundle(b)
+	verified.salt = testSalt
+	if len(committed) >= packedHeaderSize {
+		committed = addSalt(bytes.Clone(committed), testSalt)
+	}
 	encoding, shards := n.coder.Encode(committed)
 	return newSubmission(n.cluster.fixture, b, &Encoded{Encoding: encoding, verified: verified, contents: contents{bundle: b}, pushed: verified.complete, shards: shards})
 }
@@ -234,7 +249,7 @@ func (s submission) buildPush(receiver int) *pb.EvidenceMessage {
 // buildSharedPush returns a push that shares the memory of s.
 func (s submission) buildSharedPush(receiver int) *pb.Push {
 	shard := s.encoded.shards[receiver]
-	return &pb.Push{Attempt: signing.Marshal(s.attempt), ShardData: shard.GetData(), ShardProof: shard.GetProof(), Packed: s.encoded.pushed, Checker: s.recipients.Checkers.Contains(receiver)}
+	return &pb.Push{Attempt: signing.Marshal(s.attempt), ShardData: shard.GetData(), ShardProof: shard.GetProof(), Packed: s.encoded.pushed, Salt: s.encoded.verified.salt, Checker: s.recipients.Checkers.Contains(receiver)}
 }
 
 func wrapPushes(pushes ...*pb.Push) *pb.EvidenceMessage {

@@ -24,8 +24,10 @@ type verifiedBundle struct {
 	manifest *pb.Manifest
 	// packed has all items. Only re-encoding shows that it is what a shard root commits to.
 	packed packedBundle
-	// complete is packed.marshal() or its salted form, or nil if the push was abbreviated.
+	// complete is packed.marshal(), or nil if the push was abbreviated.
 	complete []byte
+	// salt is nil only for an attempt from before version 6, or from a faulty ingress.
+	salt []byte
 	// heldBytes is the memory that the value keeps alive, cached items included.
 	heldBytes uint64
 }
@@ -110,9 +112,6 @@ func marshalLargeBundle(packed packedBundle, joinedItems [][]byte) []byte {
 // unpackBundle verifies untrusted packed bytes against manifestDigest. It takes omitted items from the cache,
 // or returns errItemOmitted. Uncompressed items share the memory of data.
 func (c *codec) unpackBundle(data, manifestDigest []byte) (*verifiedBundle, contents, error) {
-	if isSalted(data) {
-		return c.unpackSaltedBundle(data, manifestDigest)
-	}
 	if isAbbreviated(data) {
 		return c.unpackAbbreviatedBundle(data, manifestDigest)
 	}
@@ -145,8 +144,14 @@ func (c *codec) unpackItems(verified *verifiedBundle, open openFunc) (contents, 
 }
 
 // unpackStoredBundle is unpackBundle for bytes that a shard root commits to, which must not depend on any cache.
-func (c *codec) unpackStoredBundle(data, manifestDigest []byte) (*verifiedBundle, contents, error) {
-	verified, unpacked, err := c.unpackBundle(data, manifestDigest)
+func (c *codec) unpackStoredBundle(data, manifestDigest []byte) (_ *verifiedBundle, _ contents, err error) {
+	var salt []byte
+	if isSalted(data) {
+		if data, salt, err = removeSalt(data); err != nil {
+			return nil, contents{}, err
+		}
+	}
+	verified, unpacked, err := c.unpackWithSalt(data, salt, manifestDigest)
 	if err == nil && verified.complete == nil {
 		return nil, contents{}, errItemOmitted
 	}
@@ -219,7 +224,9 @@ func (c *codec) resolveCachedItems(verified *verifiedBundle, unpacked *contents)
 // newContents returns contents that lack all items.
 func (v *verifiedBundle) newContents() contents {
 	itemCount := len(v.manifest.GetItems())
-	return contents{bundle: &bundle.Bundle{Manifest: v.manifest, Contents: make([][]byte, itemCount), Secrets: make([]signing.Digest, itemCount)}}
+	return contents{bundle: &bundle.Bundle{
+		Manifest: v.manifest, Contents: make([][]byte, itemCount), Secrets: make([]signing.Digest, itemCount), Salt: v.salt,
+	}}
 }
 
 // decodeRemainingItems fills in the items that unpacked lacks, and passes each to open and to cache.

@@ -21,7 +21,8 @@ func newTestCodec() *codec { return &codec{maxBundleBytes: 1 << 20, cache: newIt
 // packSeparately returns b as version 1 packs it.
 func packSeparately(b *bundle.Bundle) packedBundle {
 	packed := packedBundle{version: 1, contentSize: b.GetSize(), manifest: signing.Marshal(b.Manifest)}
-	for _, content := range b.Contents {
+	for index, content := range b.Contents {
+		packed.separateIndexes = append(packed.separateIndexes, byte(index)) // Only packedVersion encodes them.
 		packed.items = append(packed.items, packContent(content, nil))
 	}
 	return packed

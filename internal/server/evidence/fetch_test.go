@@ -221,6 +221,7 @@ func TestCheckerRecoversFromAnotherPacking(t *testing.T) {
 	s := c.nodes[0].prepareSubmission(c.newBundle())
 	n := c.findNode(s, true)
 	repacked := packSeparately(s.bundle)
+	repacked.version = packedVersion
 	c.intercept = func(_, to int, message *pb.EvidenceMessage) (time.Duration, bool) {
 		if push := getFirstPush(message); push != nil && to == n.index {
 			push.Packed = repacked.marshal()

@@ -14,7 +14,7 @@ import (
 
 // renewSubmission returns another attempt with the same evidence.
 func (c *cluster) renewSubmission(s submission, expiresAtMs int) submission {
-	return s.withProposal(c.fixture.SignProposal(s.attempt.GetSignedProposal().GetProposal(), int64(expiresAtMs)))
+	return s.withProposal(signProposal(c.fixture, s.attempt.GetSignedProposal().GetProposal(), int64(expiresAtMs)))
 }
 
 func TestPushFloodNeitherEvictsNorDelaysAnotherPeer(t *testing.T) {

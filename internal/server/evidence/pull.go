@@ -60,9 +60,10 @@ func (s *Service) pullBundle(r *record, account int, sources []int, done func())
 	p := &pull{
 		Sources: sources, MissingCount: 1, HedgeDelay: inboundDelay, Timeout: bundlePullTimeout + inboundDelay,
 		Verify: func(_ int, response *pb.PullResponse, report func(bool)) {
-			input := input{packed: response.GetPacked()}
+			input := input{packed: response.GetPacked(), salt: response.GetSalt()}
 			reserved := reservation{account: account, size: s.estimateMemory(input), isOrdered: r.isRetained()}
-			if len(input.packed) == 0 || uint64(len(input.packed)) != packedSize || !s.memory.hasCapacity(reserved) {
+			if len(input.packed) == 0 || uint64(len(input.packed)+len(input.salt)) != packedSize ||
+				!s.memory.hasCapacity(reserved) {
 				report(false)
 				return
 			}

@@ -1,6 +1,8 @@
 package evidence
 
 import (
+	"bytes"
+
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -19,7 +21,7 @@ type Encoded struct {
 }
 
 // Encode inspects a bundle under log, and compresses and erasure-codes it. Every error is a defect of the bundle.
-// It is safe for concurrent use.
+// b.Salt must have passed CheckSalt. If it is empty, Encode draws one. It is safe for concurrent use.
 func (s *Service) Encode(log *genesis.Log, b *bundle.Bundle) (*Encoded, error) {
 	if err := bundle.ValidateManifest(b.Manifest, s.codec.maxBundleBytes); err != nil {
 		return nil, err
@@ -28,12 +30,11 @@ func (s *Service) Encode(log *genesis.Log, b *bundle.Bundle) (*Encoded, error) {
 		return nil, err
 	}
 	verified, pushed := s.codec.packBundle(b)
-	if b = (&bundle.Bundle{Manifest: b.Manifest, Contents: b.Contents}); bundle.NeedsSalt(b.Manifest) {
-		salt := s.config.NewSalt()
-		b.Salt, pushed = salt[:], addSalt(verified.complete, salt[:])
-		verified.setSaltedBytes(pushed)
+	if verified.salt = bytes.Clone(b.Salt); len(b.Salt) == 0 {
+		verified.salt = new(s.config.NewSalt())[:]
 	}
-	encoding, shards := s.coder.Encode(verified.getPackedBytes())
+	b = &bundle.Bundle{Manifest: b.Manifest, Contents: b.Contents, Salt: verified.salt}
+	encoding, shards := s.coder.Encode(verified.encodeStored(make([]byte, verified.getStoredSize())))
 	return &Encoded{Encoding: encoding, verified: verified, contents: contents{bundle: b, heldBytes: b.GetSize()}, pushed: pushed, shards: shards}, nil
 }
 
@@ -136,6 +137,7 @@ func (s *Service) sendPushes(peer int, outgoing []outgoingPush) {
 		push.Attempt, push.ShardData, push.ShardProof = source.attempt, shard.GetData(), shard.GetProof()
 		if source.Readers.Contains(peer) {
 			push.Packed, push.Checker = source.encoded.pushed, source.Checkers.Contains(peer)
+			push.Salt = source.encoded.verified.salt
 		}
 		if len(push.Packed) > 0 && source.Timely.Contains(peer) && source.encoded.Encoding.GetPackedSize() <= maxShardSourceBytes {
 			if push.ShardData = nil; push.Checker { // A checker computes the whole tree.

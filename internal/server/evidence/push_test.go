@@ -66,7 +66,7 @@ func TestEncodeIsSafeForConcurrentUse(t *testing.T) {
 	for index := range submissions {
 		b := c.newBundle(sharedItem)
 		group.Go(func() {
-			submissions[index] = newSubmission(c.fixture, b, mustCreate(c.nodes[0].Encode(c.fixture.Log, b)))
+			submissions[index] = newSubmission(c.fixture, b, mustCreate(c.nodes[0].Encode(c.fixture.Log, withTestSalt(b))))
 		})
 	}
 	group.Wait()
@@ -122,7 +122,7 @@ func TestOtherCompressionOfASharedItemDoesNotEnterTheCache(t *testing.T) {
 	for range 6 {
 		b := c.newBundle(sharedItem)
 		packed := packSeparately(b)
-		packed.items[3] = sharedItem.Content
+		packed.version, packed.items[3] = packedVersion, sharedItem.Content
 		s := c.nodes[3].forgeSubmission(b, packed.marshal())
 		s.encoded.pushed = packed.marshal()
 		c.nodes[3].pushSubmission(s)

@@ -81,7 +81,7 @@ func (s *Service) admitPush(peer int, push *pb.Push) (*verification, error) {
 		if attempt, parts, err = ballot.DecodeAttempt(push.GetAttempt()); err != nil {
 			return nil, fmt.Errorf("decode attempt: %w", err)
 		}
-		input.packed = push.GetPacked()
+		input.packed, input.salt = push.GetPacked(), push.GetSalt()
 	}
 	reserved := reservation{account: peer, size: attemptSize + s.estimateMemory(input)}
 	if !s.memory.hasCapacity(reserved) {

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
@@ -9,7 +10,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/pilgrim-cloud/declog/bundle"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // A salted bundle is an all-or-nothing transform of a packed one:
@@ -17,6 +19,7 @@ import (
 //	saltedVersion (1 byte) | contentSize (8) | AES-256-CTR(salt, sections of packedVersion) | salt XOR SHA-256(all previous bytes)
 //
 // The salt thus needs every data shard, even if the evidence is known. A plain field would be in the shard of one validator.
+// Only shards have this form. Pushes, pulls and memory have the packed bundle beside its salt, so items stay cacheable.
 const (
 	saltedVersion = 3
 	saltSize      = sha256.Size
@@ -29,24 +32,38 @@ func newRandomSalt() (salt [saltSize]byte) {
 
 func isSalted(data []byte) bool { return len(data) > 0 && data[0] == saltedVersion }
 
-// transformSections returns a copy of data with another version, whose sections are encrypted or decrypted.
-func transformSections(data []byte, version byte, salt []byte) []byte {
-	transformed := make([]byte, len(data), len(data)+saltSize)
-	copy(transformed, data[:packedHeaderSize])
-	transformed[0] = version
-	cipher.NewCTR(mustCreate(aes.NewCipher(salt)), make([]byte, aes.BlockSize)).XORKeyStream(transformed[packedHeaderSize:], data[packedHeaderSize:])
-	return transformed
+// CheckSalt fails unless salt is the one that signed names, or both are absent.
+func CheckSalt(signed *pb.SignedProposal, salt []byte) error {
+	const remedy = "send 32 secret bytes as salt and sign their digest as signed_proposal.salt_digest, " +
+		"as `declog submit --print-request` does"
+	switch digest := signed.GetSaltDigest(); {
+	case len(digest) == 0 && len(salt) == 0:
+	case len(digest) == 0:
+		return errors.New("signed_proposal.salt_digest is missing; " + remedy)
+	case len(salt) != saltSize:
+		return fmt.Errorf("salt has %d bytes, expected %d; %s", len(salt), saltSize, remedy)
+	case !bytes.Equal(signing.HashSalt(salt), digest):
+		return fmt.Errorf("salt does not have signed_proposal.salt_digest %.32x; %s", digest, remedy)
+	}
+	return nil
 }
 
-// addSalt takes a packed bundle of packedVersion.
+// transformSections sets the version of data, and encrypts or decrypts its sections in place.
+func transformSections(data []byte, version byte, salt []byte) {
+	sections := data[packedHeaderSize:]
+	cipher.NewCTR(mustCreate(aes.NewCipher(salt)), make([]byte, aes.BlockSize)).XORKeyStream(sections, sections)
+	data[0] = version
+}
+
+// addSalt overwrites a packed bundle of packedVersion, and appends to it.
 func addSalt(packed, salt []byte) []byte {
-	salted := transformSections(packed, saltedVersion, salt)
-	maskedSalt := sha256.Sum256(salted)
+	transformSections(packed, saltedVersion, salt)
+	maskedSalt := sha256.Sum256(packed)
 	subtle.XORBytes(maskedSalt[:], maskedSalt[:], salt)
-	return append(salted, maskedSalt[:]...)
+	return append(packed, maskedSalt[:]...)
 }
 
-// removeSalt is the inverse of addSalt.
+// removeSalt is the inverse of addSalt, but does not modify salted.
 func removeSalt(salted []byte) (packed, salt []byte, err error) {
 	if len(salted) < packedHeaderSize+saltSize {
 		return nil, nil, fmt.Errorf("salted bundle has %d bytes, expected at least %d", len(salted), packedHeaderSize+saltSize)
@@ -54,28 +71,34 @@ func removeSalt(salted []byte) (packed, salt []byte, err error) {
 	end := len(salted) - saltSize
 	mask := sha256.Sum256(salted[:end])
 	subtle.XORBytes(mask[:], mask[:], salted[end:])
-	return transformSections(salted[:end], packedVersion, mask[:]), mask[:], nil
+	packed = bytes.Clone(salted[:end])
+	transformSections(packed, packedVersion, mask[:])
+	return packed, mask[:], nil
 }
 
-// unpackSaltedBundle is unpackBundle for data of saltedVersion, which may omit no item.
-func (c *codec) unpackSaltedBundle(data, manifestDigest []byte) (*verifiedBundle, contents, error) {
-	packed, salt, err := removeSalt(data)
-	if err != nil {
-		return nil, contents{}, err
+// unpackWithSalt is unpackBundle for untrusted data beside its salt, which may be empty.
+func (c *codec) unpackWithSalt(data, salt, manifestDigest []byte) (*verifiedBundle, contents, error) {
+	verified, unpacked, err := c.unpackBundle(data, manifestDigest)
+	if err != nil || len(salt) == 0 {
+		return verified, unpacked, err
 	}
-	verified, unpacked, err := c.unpackStoredBundle(packed, manifestDigest)
-	if err != nil {
-		return nil, contents{}, err
+	if len(salt) != saltSize || verified.packed.version != packedVersion {
+		return nil, contents{}, fmt.Errorf("bundle of version %d has a salt of %d bytes, expected version %d and %d bytes",
+			verified.packed.version, len(salt), packedVersion, saltSize)
 	}
-	if !bundle.NeedsSalt(verified.manifest) {
-		return nil, contents{}, errors.New("salted bundle has an attestation or no item")
-	}
-	verified.setSaltedBytes(data)
-	unpacked.bundle.Salt = salt
+	verified.salt = bytes.Clone(salt) // salt may share the memory of a whole message.
+	unpacked.bundle.Salt = verified.salt
 	return verified, unpacked, nil
 }
 
-func (v *verifiedBundle) setSaltedBytes(salted []byte) {
-	v.complete = salted
-	v.heldBytes += uint64(len(salted))
+// getStoredSize returns the length of the bytes that the shards encode.
+func (v *verifiedBundle) getStoredSize() int { return v.packed.getSize() + len(v.salt) }
+
+// encodeStored returns the bytes that the shards encode. It uses the memory of buffer if that has the capacity.
+func (v *verifiedBundle) encodeStored(buffer []byte) []byte {
+	stored := v.packed.appendEncoding(buffer[:0])
+	if v.salt == nil {
+		return stored
+	}
+	return addSalt(stored, v.salt)
 }

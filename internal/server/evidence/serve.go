@@ -59,7 +59,7 @@ func (s *Service) serveBundle(peer int, r *record, response *pb.PullResponse) {
 		prepare: func() { verified = r.verified },
 		work: func() {
 			if verified != nil {
-				response.Packed = verified.getPackedBytes()
+				response.Packed, response.Salt = verified.getPackedBytes(), verified.salt
 			}
 		},
 	})

@@ -217,7 +217,7 @@ func (s *Service) validateEncoding(encoding *pb.Encoding) error {
 	if len(encoding.GetShardRoot()) != sha256.Size {
 		return fmt.Errorf("shard root has %d bytes, expected %d", len(encoding.GetShardRoot()), sha256.Size)
 	}
-	if limit := s.codec.maxBundleBytes + maxPackedOverhead; encoding.GetPackedSize() > limit {
+	if limit := s.codec.maxBundleBytes + maxPackedOverhead + saltSize; encoding.GetPackedSize() > limit {
 		return fmt.Errorf("%w: packed size is %d bytes, the limit is %d", bundle.ErrTooLarge, encoding.GetPackedSize(), limit)
 	}
 	return nil

@@ -16,6 +16,8 @@ type input struct {
 	// shard may lack its data, which is then computed from packed.
 	shard  *pb.Shard
 	packed []byte
+	// salt accompanies packed in a push or a pull. With isRootConfirmed, packed contains it.
+	salt []byte
 	// held is a bundle that the record already has. It replaces packed.
 	held *verifiedBundle
 	// isRootConfirmed means that packed is known to encode to the shard root.
@@ -69,7 +71,8 @@ type verification struct {
 
 // estimateMemory bounds the bytes that input occupies during and after its verification.
 func (s *Service) estimateMemory(input input) uint64 {
-	receivedSize := len(input.packed) + len(input.shard.GetData()) + len(input.shard.GetProof()) + len(input.shard.GetShardRoot())
+	receivedSize := len(input.packed) + len(input.salt) + len(input.shard.GetData()) +
+		len(input.shard.GetProof()) + len(input.shard.GetShardRoot())
 	if isSalted(input.packed) {
 		receivedSize += len(input.packed)
 	}
@@ -170,8 +173,9 @@ func (v *verification) computeResult() {
 	if !v.needsBundle && !needsRoot || !v.unpackInput() {
 		return
 	}
-	// Only the shard root covers a salt. With another one, a reader would encrypt its rationale under a key that nobody can derive.
-	needsSalt := bundle.NeedsSalt(outcome.verified.manifest)
+	// With a wrong salt, a reader would encrypt its rationale under a key that nobody can derive.
+	// Without salt_digest, only the shard root covers the salt.
+	needsSalt := len(v.attempt.GetSignedProposal().GetSaltDigest()) == 0
 	if needsRoot && !v.needsCheck && !needsSalt {
 		outcome.shard = v.completeShard()
 		needsRoot = outcome.shard == nil
@@ -191,14 +195,14 @@ func (v *verification) computeResult() {
 
 // completeShard computes the shard of the unpacked bundle. It returns nil unless the pushed proof is valid for it.
 func (v *verification) completeShard() *pb.Shard {
-	s, shard, packed := v.service, v.input.shard, v.result.verified.packed
-	size := packed.getSize()
+	s, shard, size := v.service, v.input.shard, v.result.verified.getStoredSize()
 	if len(shard.GetProof()) == 0 || size > maxShardSourceBytes {
 		return nil
 	}
 	buffer := acquireBuffer(size + s.ownRowCoder.GetPaddingSize())
 	defer recycleBuffer(buffer)
-	if shard.Data = s.ownRowCoder.ComputeRow(packed.appendEncoding((*buffer)[:0])); s.coder.VerifyShard(v.encoding, shard, s.config.Self) != nil {
+	shard.Data = s.ownRowCoder.ComputeRow(v.result.verified.encodeStored(*buffer))
+	if s.coder.VerifyShard(v.encoding, shard, s.config.Self) != nil {
 		return nil
 	}
 	return shard
@@ -206,13 +210,9 @@ func (v *verification) completeShard() *pb.Shard {
 
 // deriveShard re-encodes verified and returns this validator's shard, if the root is that of encoding.
 func (s *Service) deriveShard(encoding *pb.Encoding, verified *verifiedBundle) (*pb.Shard, error) {
-	packed := verified.complete
-	if packed == nil {
-		buffer := acquireBuffer(verified.packed.getSize())
-		defer recycleBuffer(buffer)
-		packed = verified.packed.appendEncoding((*buffer)[:0])
-	}
-	return s.coder.DeriveShard(encoding, packed, s.config.Self)
+	buffer := acquireBuffer(verified.getStoredSize())
+	defer recycleBuffer(buffer)
+	return s.coder.DeriveShard(encoding, verified.encodeStored(*buffer), s.config.Self)
 }
 
 // unpackInput sets result.verified and reports whether the input has a valid bundle.
@@ -222,11 +222,18 @@ func (v *verification) unpackInput() bool {
 		outcome.verified = v.input.held
 		return outcome.verified != nil
 	}
-	unpack := v.service.codec.unpackBundle
-	if v.input.isRootConfirmed {
-		unpack = v.service.codec.unpackStoredBundle
+	var verified *verifiedBundle
+	var unpacked contents
+	var err error
+	signed, codec := v.attempt.GetSignedProposal(), &v.service.codec
+	if manifestDigest := signed.GetProposal().GetManifestDigest(); v.input.isRootConfirmed {
+		verified, unpacked, err = codec.unpackStoredBundle(v.input.packed, manifestDigest)
+	} else {
+		verified, unpacked, err = codec.unpackWithSalt(v.input.packed, v.input.salt, manifestDigest)
 	}
-	verified, unpacked, err := unpack(v.input.packed, v.attempt.GetSignedProposal().GetProposal().GetManifestDigest())
+	if err == nil && len(signed.GetSaltDigest()) > 0 {
+		err = CheckSalt(signed, verified.salt)
+	}
 	if err != nil {
 		outcome.err, outcome.needsAllItems, outcome.isInvalid = err, errors.Is(err, errItemOmitted), v.input.isRootConfirmed
 		return false

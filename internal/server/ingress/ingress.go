@@ -107,7 +107,7 @@ func (in *Ingress) submit(submission *Submission, waiter Waiter) (cancel func())
 	case admitted == nil:
 		admitted = &admission{Submission: submission, waiters: []*Waiter{&waiter}, startedAt: in.config.GetElapsed()}
 		in.admit(admitted)
-		in.retainRequest(admitted, evidence)
+		in.retainRequest(admitted, evidence, submission.salt)
 	case admitted.ProposalID != submission.ProposalID:
 		waiter.OnDone(0, fmt.Errorf("%w, which is pending", ErrKeyConflict))
 	default:

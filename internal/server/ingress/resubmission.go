@@ -38,13 +38,13 @@ type retainedRequest struct {
 }
 
 // retainRequest copies the request of a proposal that the end of the epoch may drop.
-func (in *Ingress) retainRequest(admitted *admission, evidence *pb.Evidence) {
+func (in *Ingress) retainRequest(admitted *admission, evidence *pb.Evidence, salt []byte) {
 	r := &in.resubmitter
 	if in.config.DroppedRequests == nil || !in.config.Speculative.IsEpochEnding() || admitted.isClosed {
 		return
 	}
 	if byteCount := proto.Size(evidence); r.retainedBytes+byteCount <= maxRetainedBytes {
-		request := &pb.SubmitRequest{SignedProposal: admitted.attempt.GetSignedProposal(), Evidence: evidence}
+		request := &pb.SubmitRequest{SignedProposal: admitted.attempt.GetSignedProposal(), Evidence: evidence, Salt: salt}
 		r.retained, r.retainedBytes = append(r.retained, retainedRequest{admitted, proto.CloneOf(request), byteCount}), r.retainedBytes+byteCount
 	}
 }

@@ -37,6 +37,7 @@ type Submission struct {
 	domain *genesis.Domain
 	// evidence is that of the request, until Submit.
 	evidence *pb.Evidence
+	salt     []byte
 }
 
 // Prepare does the blocking part of admission. It changes no state and is safe for concurrent use.
@@ -52,7 +53,11 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	submission := &Submission{ProposalID: signing.HashProposal(proposal), keyID: signing.HashIdempotencyKey(proposal), evidence: request.GetEvidence()}
-	message := signing.BuildProposalMessage(log.ID, submission.ProposalID, signed.GetExpiresAtMs())
+	submission.salt = request.GetSalt()
+	if err := evidence.CheckSalt(signed, request.GetSalt()); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	message := signing.BuildSignedProposalMessage(log.ID, submission.ProposalID, signed)
 	if _, err := log.FindProposer(proposal); err != nil {
 		submission.refusal = fmt.Errorf("%w: %w", ErrPermission, err)
 	}
@@ -111,7 +116,7 @@ func (in *Ingress) encodeEvidence(log *genesis.Log, domain *genesis.Domain, requ
 		err = domain.Policy.CheckRecordCounts(opened)
 	}
 	if err == nil {
-		errorKind = ErrInvalidAttestation
+		errorKind, opened.Salt = ErrInvalidAttestation, request.GetSalt()
 		encoded, err = in.config.Evidence.Encode(log, opened)
 	}
 	if err == nil || errors.Is(err, ErrTooLarge) {

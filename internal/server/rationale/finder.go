@@ -34,9 +34,8 @@ type Query struct {
 	// Voter is an index in the entry's epoch.
 	Voter  int
 	Digest signing.Digest
-	// If NeedsSalt, the Finder replaces Key by that of the stored evidence.
-	Key       Key
-	NeedsSalt bool
+	// The Finder replaces a zero Key by that of the stored evidence, which alone has the salt.
+	Key Key
 	// VotedAtMs is the timestamp of the voter's ballot. It only shortens the search.
 	VotedAtMs int64
 	// Batch is the bundle that the ballot announces, or nil.
@@ -85,11 +84,6 @@ func (q Query) searchSections(sections []byte) Text {
 
 // ListQueries returns a query for each rationale that a ballot of the verified full certificate has.
 func ListQueries(certificate *pb.Certificate) (queries []Query, err error) {
-	evidence := &bundle.Bundle{
-		Manifest: certificate.GetEvidence().GetManifest(),
-		Contents: certificate.GetEvidence().GetContents(),
-	}
-	key, needsSalt := DeriveKey(evidence), bundle.NeedsSalt(evidence.Manifest)
 	for _, proof := range certificate.GetBallots() {
 		references, listErr := verify.ListRationales(&pb.Certificate{
 			Entry: certificate.GetEntry(), Attempts: certificate.GetAttempts(), Ballots: []*pb.BallotProof{proof},
@@ -98,7 +92,7 @@ func ListQueries(certificate *pb.Certificate) (queries []Query, err error) {
 		if err = cmp.Or(listErr, err); err != nil {
 			return nil, err
 		}
-		query := Query{Entry: certificate.GetEntry(), Key: key, NeedsSalt: needsSalt, VotedAtMs: body.GetTimestampMs()}
+		query := Query{Entry: certificate.GetEntry(), VotedAtMs: body.GetTimestampMs()}
 		if len(body.GetRationaleCiphertextsDigest()) > 0 {
 			query.InlineBallot = proof.GetBallot().GetBody()
 		}
@@ -163,13 +157,13 @@ func NewFinder(log *genesis.Log, index Index, retrieveBundle func(*pb.RationaleB
 
 // FindText passes done the verified text. The error is ErrNotDurable only if all that could have it was read.
 func (f *Finder) FindText(query Query, done func(Text, error)) {
-	if query.NeedsSalt {
+	if query.Key == (Key{}) {
 		f.retrieveEvidence(query.Entry, func(evidence *bundle.Bundle, err error) {
 			if err != nil {
 				done(Text{}, err)
 				return
 			}
-			query.Key, query.NeedsSalt = DeriveKey(evidence), false
+			query.Key = DeriveKey(evidence)
 			f.FindText(query, done)
 		})
 		return

@@ -33,7 +33,7 @@ type stubIndex struct {
 	hasHeights bool
 }
 
-func encryptSections(text string) []byte { return Key{}.EncryptText([]byte(text), 1).Ciphertext }
+func encryptSections(text string) []byte { return Key{1}.EncryptText([]byte(text), 1).Ciphertext }
 
 func makeEncoding(number uint64) *pb.Encoding {
 	root := signing.Digest{byte(number)}
@@ -113,6 +113,7 @@ func TestSearchReadsFewBundles(t *testing.T) {
 		}, 0
 		for position := range test.queries {
 			query := &test.queries[position]
+			query.Key = Key{1}
 			query.Entry, query.Digest, query.VotedAtMs = &pb.Entry{
 				Epoch: log.GetEpoch(),
 			}, sha256.Sum256(
@@ -145,7 +146,7 @@ func TestSearchReadsFewBundles(t *testing.T) {
 }
 
 func TestHandedOverSectionsHideNoTextOfTheirBundle(t *testing.T) {
-	query, genuine := Query{Digest: sha256.Sum256([]byte(searchedText))}, encryptSections(searchedText)
+	query, genuine := Query{Key: Key{1}, Digest: sha256.Sum256([]byte(searchedText))}, encryptSections(searchedText)
 	decoy, truncated := slices.Clone(genuine), genuine[:len(genuine)-1]
 	decoy[len(decoy)-1]++
 	for _, last := range [][]byte{genuine, wrapSections(genuine)} {

@@ -88,7 +88,7 @@ func (r *Replica) queueOldRationales(entry *pb.Entry, texts [][]byte, done func(
 // hasDurableRationale implements archive.Config.HasDurableRationale.
 func (r *Replica) hasDurableRationale(entry *pb.Entry, voter int, digest signing.Digest, done func(bool, error)) {
 	r.FindRationale(
-		[]rationale.Query{{Entry: entry, Voter: voter, Digest: digest, NeedsSalt: true}},
+		[]rationale.Query{{Entry: entry, Voter: voter, Digest: digest}},
 		func(_ rationale.Text, err error) {
 			if errors.Is(err, rationale.ErrNotDurable) {
 				done(false, nil)

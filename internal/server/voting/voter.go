@@ -100,8 +100,8 @@ type task struct {
 	earlyBundle *bundle.Bundle
 	// isEvidenceChecked and an unused idempotency key together make isChecked.
 	isEvidenceChecked, isLookingUpKey, isChecked bool
-	// hasSaltedKey is bundle.NeedsSalt of the manifest. isAvailabilityFinal is set once a finalized block has made the attempt available.
-	hasSaltedKey, isAvailabilityFinal bool
+	// isAvailabilityFinal is set once a finalized block has made the attempt available.
+	isAvailabilityFinal bool
 	judgment
 
 	// sent is the union of the statements sent; sentSequence is the latest ballot that had one.
@@ -166,7 +166,7 @@ func (v *Voter) HandleShard(attemptID signing.Digest) {
 func (v *Voter) HandleBundle(attemptID, proposalID signing.Digest, attempt *pb.Attempt, received *bundle.Bundle, authenticChange *justification.Change) {
 	t := v.ensureTask(attemptID)
 	t.header, t.proposalID, t.manifest = attempt, proposalID, received.Manifest
-	t.attestedAtMs, t.hasSaltedKey = search.FindAttestedTimeMs(received.Manifest), bundle.NeedsSalt(received.Manifest)
+	t.attestedAtMs = search.FindAttestedTimeMs(received.Manifest)
 	if v.prepareCase(t, attempt, received, authenticChange); authenticChange != nil {
 		v.markAuthentic(t)
 	}

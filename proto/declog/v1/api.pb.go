@@ -87,8 +87,11 @@ type SubmitRequest struct {
 	// The rules under which the sender has found no secret in the proposal and its evidence. The Go client sets it.
 	// A validator with the same rules does not repeat the scan.
 	ScannedRulesId string `protobuf:"bytes,7,opt,name=scanned_rules_id,json=scannedRulesId,proto3" json:"scanned_rules_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// 32 secret bytes, required with signed_proposal.salt_digest. They are stored with the evidence and enter the key of
+	// its rationales. Send the same salt with each retry of a proposal.
+	Salt          []byte `protobuf:"bytes,20,opt,name=salt,proto3" json:"salt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -154,6 +157,13 @@ func (x *SubmitRequest) GetScannedRulesId() string {
 		return x.ScannedRulesId
 	}
 	return ""
+}
+
+func (x *SubmitRequest) GetSalt() []byte {
+	if x != nil {
+		return x.Salt
+	}
+	return nil
 }
 
 type SubmitResponse struct {
@@ -2531,13 +2541,14 @@ var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/batch.proto\x1a\x15declog/v1/claim.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/escalation.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x1bdeclog/v1/judgereport.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\x1a\x16declog/v1/repair.proto\x1a\x1bdeclog/v1/restriction.proto\"\xa9\x02\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/batch.proto\x1a\x15declog/v1/claim.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/escalation.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x1bdeclog/v1/judgereport.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\x1a\x16declog/v1/repair.proto\x1a\x1bdeclog/v1/restriction.proto\"\xbd\x02\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
 	"\x06detach\x18\x03 \x01(\bR\x06detach\x12/\n" +
 	"\x13compressed_contents\x18\x06 \x01(\fR\x12compressedContents\x12(\n" +
-	"\x10scanned_rules_id\x18\a \x01(\tR\x0escannedRulesIdJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06R\x0fundecided_at_msR\x13undecided_signature\"\xf0\x01\n" +
+	"\x10scanned_rules_id\x18\a \x01(\tR\x0escannedRulesId\x12\x12\n" +
+	"\x04salt\x18\x14 \x01(\fR\x04saltJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06R\x0fundecided_at_msR\x13undecided_signature\"\xf0\x01\n" +
 	"\x0eSubmitResponse\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
 	"proposalId\x128\n" +

@@ -255,7 +255,9 @@ type Push struct {
 	// It is the same for all receivers. A push without it delivers only the shard.
 	Packed []byte `protobuf:"bytes,3,opt,name=packed,proto3" json:"packed,omitempty"`
 	// Set if the ingress chose the receiver as a checker of the attempt.
-	Checker       bool `protobuf:"varint,5,opt,name=checker,proto3" json:"checker,omitempty"`
+	Checker bool `protobuf:"varint,5,opt,name=checker,proto3" json:"checker,omitempty"`
+	// With packed: the salt under which the shards encode it.
+	Salt          []byte `protobuf:"bytes,20,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +325,13 @@ func (x *Push) GetChecker() bool {
 		return x.Checker
 	}
 	return false
+}
+
+func (x *Push) GetSalt() []byte {
+	if x != nil {
+		return x.Salt
+	}
+	return nil
 }
 
 type PullRequest struct {
@@ -428,10 +437,12 @@ func (*PullRequest_ShardRoot) isPullRequest_Target() {}
 
 // PullResponse is empty apart from request_id if the peer lacks the data or is over its limit for the requester.
 type PullResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Shard         *Shard                 `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Packed        []byte                 `protobuf:"bytes,3,opt,name=packed,proto3" json:"packed,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Shard     *Shard                 `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Packed    []byte                 `protobuf:"bytes,3,opt,name=packed,proto3" json:"packed,omitempty"`
+	// With packed: the salt under which the shards encode it. An attempt from before version 6 may have none.
+	Salt          []byte `protobuf:"bytes,20,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +498,13 @@ func (x *PullResponse) GetPacked() []byte {
 	return nil
 }
 
+func (x *PullResponse) GetSalt() []byte {
+	if x != nil {
+		return x.Salt
+	}
+	return nil
+}
+
 var File_declog_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_declog_v1_evidence_proto_rawDesc = "" +
@@ -506,7 +524,7 @@ const file_declog_v1_evidence_proto_rawDesc = "" +
 	"\rpull_response\x18\x03 \x01(\v2\x17.declog.v1.PullResponseH\x00R\fpullResponseB\x06\n" +
 	"\x04body\"4\n" +
 	"\tPushBatch\x12'\n" +
-	"\x06pushes\x18\x01 \x03(\v2\x0f.declog.v1.PushR\x06pushes\"\x92\x01\n" +
+	"\x06pushes\x18\x01 \x03(\v2\x0f.declog.v1.PushR\x06pushes\"\xa6\x01\n" +
 	"\x04Push\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\fR\aattempt\x12\x1d\n" +
 	"\n" +
@@ -514,7 +532,8 @@ const file_declog_v1_evidence_proto_rawDesc = "" +
 	"\vshard_proof\x18\x04 \x01(\fR\n" +
 	"shardProof\x12\x16\n" +
 	"\x06packed\x18\x03 \x01(\fR\x06packed\x12\x18\n" +
-	"\achecker\x18\x05 \x01(\bR\achecker\"\xae\x01\n" +
+	"\achecker\x18\x05 \x01(\bR\achecker\x12\x12\n" +
+	"\x04salt\x18\x14 \x01(\fR\x04salt\"\xae\x01\n" +
 	"\vPullRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -525,12 +544,13 @@ const file_declog_v1_evidence_proto_rawDesc = "" +
 	"\ventry_index\x18\x04 \x01(\x04H\x01R\n" +
 	"entryIndex\x88\x01\x01B\b\n" +
 	"\x06targetB\x0e\n" +
-	"\f_entry_index\"m\n" +
+	"\f_entry_index\"\x81\x01\n" +
 	"\fPullResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12&\n" +
 	"\x05shard\x18\x02 \x01(\v2\x10.declog.v1.ShardR\x05shard\x12\x16\n" +
-	"\x06packed\x18\x03 \x01(\fR\x06packedB\x9d\x01\n" +
+	"\x06packed\x18\x03 \x01(\fR\x06packed\x12\x12\n" +
+	"\x04salt\x18\x14 \x01(\fR\x04saltB\x9d\x01\n" +
 	"\rcom.declog.v1B\rEvidenceProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 

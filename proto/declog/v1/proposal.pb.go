@@ -308,10 +308,12 @@ func (x *Proposal) GetProposedAtMs() int64 {
 
 // SignedProposal keeps the expiry outside the proposal, so that a renewed signature keeps the ID.
 type SignedProposal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Proposal      *Proposal              `protobuf:"bytes,1,opt,name=proposal,proto3" json:"proposal,omitempty"`
-	ExpiresAtMs   int64                  `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Proposal    *Proposal              `protobuf:"bytes,1,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	ExpiresAtMs int64                  `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	Signature   []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Since version 6: the digest of SubmitRequest.salt, which the signature covers. Without it, the ingress draws a salt.
+	SaltDigest    []byte `protobuf:"bytes,4,opt,name=salt_digest,json=saltDigest,proto3" json:"salt_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +365,13 @@ func (x *SignedProposal) GetExpiresAtMs() int64 {
 func (x *SignedProposal) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *SignedProposal) GetSaltDigest() []byte {
+	if x != nil {
+		return x.SaltDigest
 	}
 	return nil
 }
@@ -1135,11 +1144,13 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\x0fmanifest_digest\x18\x05 \x01(\fR\x0emanifestDigest\x12\x16\n" +
 	"\x06caller\x18\x06 \x01(\tR\x06caller\x12!\n" +
 	"\fexecution_id\x18\a \x01(\tR\vexecutionId\x12$\n" +
-	"\x0eproposed_at_ms\x18\b \x01(\x03R\fproposedAtMs\"\x83\x01\n" +
+	"\x0eproposed_at_ms\x18\b \x01(\x03R\fproposedAtMs\"\xa4\x01\n" +
 	"\x0eSignedProposal\x12/\n" +
 	"\bproposal\x18\x01 \x01(\v2\x13.declog.v1.ProposalR\bproposal\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"K\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x1f\n" +
+	"\vsalt_digest\x18\x04 \x01(\fR\n" +
+	"saltDigest\"K\n" +
 	"\bManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x05items\x18\x02 \x03(\v2\x0f.declog.v1.ItemR\x05items\"\x94\x01\n" +

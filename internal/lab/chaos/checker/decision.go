@@ -59,7 +59,11 @@ func (c *checker) findPinnedConfiguration(entry *pb.Entry, current *configuratio
 func (c *checker) checkProposer(entry *pb.Entry, summary *logEntry, pinned *configuration) {
 	signed := entry.GetDecision().GetSignedProposal()
 	key, expiry := pinned.findProposerKey(signed.GetProposal()), binary.BigEndian.AppendUint64(nil, uint64(signed.GetExpiresAtMs()))
-	c.assertTrue(AccessControlled, pinned.verifySignature(key, signed.GetSignature(), "proposal", 0, summary.id[:], expiry),
+	kind, parts := "proposal", [][]byte{summary.id[:], expiry}
+	if len(signed.GetSaltDigest()) > 0 {
+		kind, parts = "salted-proposal", append(parts, signed.GetSaltDigest())
+	}
+	c.assertTrue(AccessControlled, pinned.verifySignature(key, signed.GetSignature(), kind, 0, parts...),
 		"entry %d lacks the signature of a client that may propose its change", entry.GetIndex())
 	isCanary := slices.Contains(pinned.clients[signed.GetProposal().GetClient()].GetRoles(), pb.Role_ROLE_CANARY)
 	c.assertTrue(NothingHarmful, isCanary == (summary.outcome == pb.Outcome_OUTCOME_CANARY),
