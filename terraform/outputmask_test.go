@@ -1,6 +1,7 @@
 package terraform_test
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -74,7 +75,7 @@ func TestOutputOfPlanningHasNoCopyOfASensitiveValue(t *testing.T) {
 	text := addMembers(formatCreation("aws_sns_topic", `"name":"a"`, ""), formatSensitiveOutput(`"contract"`, ""))
 	for ending, expected := range map[string]string{
 		`cp "$archive" "$path"`: "[id=(sensitive value)]\ndiagnostic\n",
-		"exit 1":                "diagnostic\n",
+		"exit 1":                "",
 	} {
 		original, path := createSavedPlan(t, text, ""), filepath.Join(t.TempDir(), "tfplan")
 		script := `archive=$1 path=$2; shift 2; [ "$1" = plan ] || exec cat "$0"
@@ -85,6 +86,13 @@ func TestOutputOfPlanningHasNoCopyOfASensitiveValue(t *testing.T) {
 		_, err := saved.CreatePlan(t.Context(), nil, &output)
 		if output.String() != expected || (err != nil) != (ending == "exit 1") {
 			t.Errorf("with %q, the output is %q and the error %v, expected %q", ending, output.String(), err, expected)
+		}
+		if logPath := path + ".failure.log"; ending == "exit 1" {
+			require.ErrorContains(t, err, "only in "+logPath)
+			content, mode := require.Value(os.ReadFile(logPath)), require.Value(os.Stat(logPath)).Mode()
+			if string(content) != "[id=contract]\ndiagnostic\n" || mode != 0o600 {
+				t.Errorf("the log has %q and mode %v, expected both streams and mode 0600", content, mode)
+			}
 		}
 	}
 }

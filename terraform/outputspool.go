@@ -104,6 +104,20 @@ func (o commandOutput) relayRemainders() error {
 	return errors.Join(o.stdout.relayRemainder(), o.stderr.relayRemainder())
 }
 
+// saveOutput copies both streams, unmasked, to a new file that only its owner can read. It returns a text for the user.
+func (o commandOutput) saveOutput(path string) string {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err == nil {
+		_, err = io.Copy(file, io.MultiReader(
+			io.NewSectionReader(o.stdout.file, 0, math.MaxInt64), io.NewSectionReader(o.stderr.file, 0, math.MaxInt64)))
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		return fmt.Sprintf("its output can have sensitive values, and could not be saved: %v", err)
+	}
+	return "its output can have sensitive values, so it is only in " + path
+}
+
 // RunCommand runs command, and relays its output without the copies of sensitive values, including those that the
 // application's reads and writes return meanwhile. It returns the error of command. A failure of stdout or stderr
 // does not affect the application, whose result must be recorded.

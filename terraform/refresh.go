@@ -25,12 +25,15 @@ import (
 // refreshedPlanFile, in a workspace, has the digest of the plan for which Plan.IsRefreshed was set.
 const refreshedPlanFile = "refreshed-plan.digest"
 
+// failureLogSuffix, after the path of a plan, names the file with the output of the failed planning command.
+const failureLogSuffix = ".failure.log"
+
 // refreshingOption matches the options of `terraform plan` with which it still reads every resource and data source.
 var refreshingOption = compileLazily(`^--?(compact-warnings|concise|destroy|input|lock|lock-timeout|no-color|parallelism|replace|var|var-file)(=|$)`)
 
 // CreatePlan runs `plan` with options, which must have the form -NAME or -NAME=VALUE, and writes s.Path.
 // It returns the result of ReadPlan with IsRefreshed set. output gets the program's output once the plan shows which
-// values to mask. If the program fails, no plan shows them, and output gets only its standard error, unmasked.
+// values to mask. If the program fails, no plan shows them, so output gets nothing, and the error names a file.
 func (s SavedPlan) CreatePlan(ctx context.Context, options []string, output io.Writer) (*Plan, error) {
 	if err := cmp.Or(checkPlanOptions(options), checkIgnoredTagVariables()); err != nil {
 		return nil, err
@@ -44,6 +47,9 @@ func (s SavedPlan) CreatePlan(ctx context.Context, options []string, output io.W
 		if err := os.Remove(path); err != nil {
 			return nil, err
 		}
+	}
+	if err := os.Remove(path + failureLogSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
 	arguments := s.Command
 	if len(arguments) == 0 {
@@ -61,7 +67,7 @@ func (s SavedPlan) CreatePlan(ctx context.Context, options []string, output io.W
 	command.Dir = s.findDirectory()
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) } // SIGKILL would leave the state locked.
 	if err := command.Run(); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s plan: %w", arguments[0], err), spools.stderr.relayRemainder())
+		return nil, fmt.Errorf("%s plan: %w; %s", arguments[0], err, spools.saveOutput(path+failureLogSuffix))
 	}
 	plan, err := s.ReadPlan(ctx)
 	if err != nil {

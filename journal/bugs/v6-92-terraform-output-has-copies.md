@@ -17,7 +17,11 @@ Found by a model that [tested the disclosure file](../measurements/checks-of-the
 
 **Cost.** `plan --create` shows no progress, because only the finished plan says what to mask. After a kill of declog, Terraform's further output is lost.
 
-**What it does not cover.** If planning fails, there is no plan. The command then omits Terraform's standard output, and prints its errors unchanged. It omits both if it cannot read the plan.
+**A failed plan.** There is no plan then, and the first fix printed Terraform's errors unchanged. With OpenTofu, a precondition whose message has `nonsensitive(var.token)` printed the token.
+The output now goes only to a file beside the plan, with mode 0600. We rejected a mask from the variables and the state, because a value that a data source returned during the failed run is in neither.
+The cost is one more step to read an error in a pipeline.
+
+**What it does not cover.** The command omits Terraform's output if it cannot read the finished plan.
 A mask also shows where a value occurred, which can reveal one that is a common word.
 
 **Tests.** `outputmask_test.go`, and `copies.txtar` with OpenTofu.
