@@ -46,9 +46,12 @@ A validator that gives up an ID which a peer reports now has none for 10 s. All 
 
 A copy now counts 10 s later, and `TestCopyOfAnObjectStoreCountsOnceItsIDIsRemoved` checks both times.
 
-## What it does not cover
+A validator that starts has no old ID to give up. So two that started around a replacement, or that both created the ID after an upgrade, reported different IDs for one store for 5 s.
+A validator now also withholds its first ID for 10 s if its store has an object with the owner suffix of another member, such as a watermark. That costs one listing at each start.
+An unconditional wait was rejected, because it would suspend eviction after every restart. `TestSharedObjectStoreNeverCountsTwiceIfValidatorsStartWithDifferentIDs` fails without the wait.
+Our first version of that test passed without it: it read `least_redundancy`, which is absent for 10 s after a start.
 
-A validator that starts just after the ID was deleted has no old ID to give up, so its store can count twice for up to 5 s. This is from the code, and was not run.
+## What it does not cover
 
 Directories of one disk, and prefixes of one bucket, count as separate stores. Local clusters rely on that. With `f` = 0, eviction goes on into a shared store, and `status` only warns.
 

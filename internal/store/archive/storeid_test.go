@@ -7,6 +7,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 func (c *cluster) formatStoreIDKey() string {
@@ -78,6 +79,32 @@ func TestSharedObjectStoreNeverCountsTwiceWhileItsIDIsReplaced(t *testing.T) {
 			if redundancy := service.GetStatus().GetLeastRedundancy(); redundancy > 0 {
 				t.Fatalf("step %d: validator %d has least_redundancy %d, expected at most 0", step, index, redundancy)
 			}
+		}
+	}
+	v.checkRedundancy("with the new ID", 0)
+}
+
+// V6-94: a validator that starts has no old ID to give up.
+func TestSharedObjectStoreNeverCountsTwiceIfValidatorsStartWithDifferentIDs(t *testing.T) {
+	t.Parallel()
+	v := newDispersedCluster(t, 4)
+	v.shareFirstBucket(3)
+	shared, key, isStale := v.cluster.nodes[0].bucket, v.cluster.formatStoreIDKey(), true
+	for index, service := range v.services[:3] {
+		watermarkKey := format.FormatLogKey(v.cluster.fixture.Log.ID) + "/watermark" + service.env.FormatOwnSuffix()
+		require.NoError(t, shared.Put(watermarkKey, []byte{byte(index)}))
+	}
+	v.services[2].env.Bucket = staleObjectBucket{shared, key, require.Value(shared.Get(key)), &isStale}
+	require.NoError(t, shared.Delete(key))
+	v.restartServices(func(*Service) *pb.ArchiveProgress {
+		return &pb.ArchiveProgress{NextSegment: format.Catalog(v.cluster.ledger.GetCatalog()).GetSealedCount()}
+	})
+	for step := range 120 {
+		isStale = step < 4 // Only the first read of validator 2 precedes the replacement.
+		v.advanceFor(250 * time.Millisecond)
+		newID, oldID := v.services[0].GetStatus().GetObjectStoreId(), v.services[2].GetStatus().GetObjectStoreId()
+		if newID != "" && oldID != "" && newID != oldID {
+			t.Fatalf("step %d: the validators of one store report the IDs %s and %s", step, newID, oldID)
 		}
 	}
 	v.checkRedundancy("with the new ID", 0)

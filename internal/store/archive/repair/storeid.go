@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/runloop"
@@ -24,14 +26,15 @@ const storeIDLength = 32
 // A Bucket has no conditional write. Concurrent writers therefore agree only with the next read, which is repeated.
 //
 // Invariant: a validator that gives up an ID which a peer reports has none until that peer has read the store again.
-// Otherwise a shared store would count twice, under its old and its new ID.
+// Otherwise a shared store would count twice, under its old and its new ID. A validator that starts does not know the
+// old ID, so it waits as long if its store has an object of another member.
 type storeIdentity struct {
 	env *environment.Environment
 	// id is empty before the first successful read, and until withheldUntil. A later failure keeps it, and the probe
 	// reports that outage.
 	id                   string
 	err                  error
-	isReading            bool
+	isReading, hasReadID bool
 	dueAt, withheldUntil time.Duration
 }
 
@@ -49,11 +52,16 @@ func (s *storeIdentity) refreshID(availability *shardAvailability) {
 	s.isReading = true
 	var id string
 	var err error
-	env.Scheduler.RunJob(runloop.PoolArchive, func() { id, err = s.loadOrCreateID(now) }, func() {
+	isFirstRead, mayBeShared := !s.hasReadID, false
+	env.Scheduler.RunJob(runloop.PoolArchive, func() {
+		if id, err = s.loadOrCreateID(now); err == nil && isFirstRead {
+			mayBeShared, err = s.hasObjectOfPeer()
+		}
+	}, func() {
 		delay := environment.RetryDelay
 		if err == nil {
 			readAt := env.Scheduler.GetElapsed()
-			if s.id != "" && s.id != id && availability.isReportedByPeer(s.id) {
+			if s.hasReadID = true; mayBeShared || s.id != "" && s.id != id && availability.isReportedByPeer(s.id) {
 				s.withheldUntil = readAt + 2*ReportInterval
 			}
 			if s.id, s.err, delay = id, nil, ReportInterval; readAt < s.withheldUntil {
@@ -82,6 +90,18 @@ func (s *storeIdentity) loadOrCreateID(now time.Duration) (string, error) {
 		return "", err
 	}
 	return s.readID(key)
+}
+
+// hasObjectOfPeer blocks. It reports whether the store has an object with the owner suffix of another member.
+func (s *storeIdentity) hasObjectOfPeer() (bool, error) {
+	keys, err := s.env.Bucket.List(format.FormatLogKey(s.env.Log.ID))
+	for index, member := range s.env.Log.Validators {
+		suffix := format.FormatOwnerSuffix(member)
+		if index != s.env.Self && slices.ContainsFunc(keys, func(key string) bool { return strings.HasSuffix(key, suffix) }) {
+			return true, err
+		}
+	}
+	return false, err
 }
 
 func (s *storeIdentity) readID(key string) (string, error) {
