@@ -83,7 +83,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V4-7](v4-7-null-variable.md) | Closed | A null variable counted as an unknown value |
 | [V4-17](v4-17-rewording.md) | Closed | rewording gave a client 128 draws |
 | [V4-6](v4-6-equal-replacements.md) | Closed | `apply` blocked the deletion in one of two equal replacements |
-| [V4-21](v4-21-guessed-evidence.md) | Open | after a redaction, a guess of the evidence can decrypt its rationales |
+| [V4-21](v4-21-guessed-evidence.md) | Closed | after a redaction, a guess of the evidence could decrypt its rationales |
 | [V4-27](v4-27-noisy-judges-without-a-zone.md) | Open | without a zone and with five liars, noisy judges escalate valid proposals |
 | [V4-36](v4-36-member-of-local-value.md) | Closed | A public value counted as a secret |
 | [V4-55](v4-55-wildcard-for-computed-id.md) | Closed | Every restriction blocks another provider's resource that has a secret |

@@ -1,8 +1,8 @@
-# V4-21: after a redaction, a guess of the evidence can decrypt its rationales
+# V4-21: after a redaction, a guess of the evidence could decrypt its rationales
 
 A known issue of release 0.4. [The decision](../decisions/rationale-bundles.md#guessed-evidence) has the attackers and the salt of evidence without attestations.
 
-**State.** Open. `TestGuessedEvidenceWithKnownAttestationsDecryptsNoRationale` is expected to fail.
+**State.** Closed for new entries: [every bundle has a salt](../decisions/evidence-salt.md). `TestGuessedEvidenceWithKnownAttestationsDecryptsNoRationale` passes, with and without a salt from the client. The attempts below preceded that.
 
 **Earlier entries.** The key needs a secret that `t+1` disks restore, and that is withheld with exactly one entry. Only the entry's shards are, and for an unsalted entry they follow from the evidence. Its ciphertexts are in sealed objects that each new member must be able to repair.
 
@@ -24,5 +24,5 @@ We also tried only the part that every salt of an ingress needs: a vote with a t
 So the wait is cheap, and the loss of the item cache is not. The failing test is sensitive to any delay ([V5-372](v5-372-rationales-miss-fault-targets.md)). We kept neither change.
 **This is no limit:** for new entries a fix exists, at those costs.
 
-**The next step.** A validator that joined after the redaction has no shard of the entry, so a plain salt in the packed bundle would stop it, and keep the cache. The attempt would need the salt's digest, so that a reader can verify it without the root. That is a new format, and was not built.
-Alternatively, a push could carry the abbreviated bundle and the salt. Its reader would apply today's transform and verify the root, which keeps the cache and the stored format, and costs only CPU time. That is reasoned, and was not built either.
+**Options that we noted then.** A validator that joined after the redaction has no shard of the entry, so a plain salt in the packed bundle would stop it, and keep the cache. The attempt would need the salt's digest, so that a reader can verify it without the root. That is a new format, and was not built.
+Alternatively, a push could carry the abbreviated bundle and the salt. Its reader would apply today's transform and verify the root, which keeps the cache and the stored format, and costs only CPU time. That is reasoned, and became part of the fix.

@@ -34,7 +34,7 @@ That was by reading, except for X23. Each verdict is one of four:
 | X22 | Refusals throttle nothing under the shipped policies | Trade | Each draw that could commit needs its own approval, and [rewording is bounded](../bugs/v4-17-rewording.md) elsewhere. The old throttle stopped approved changes too. Probing without an approval is not limited |
 | X23 | The Terraform mapping can refuse a narrowing | Open: [V5-351](../bugs/v5-351-narrowing-refused.md) | It proves only listed implications between conditions |
 | X24 | Unknown or sensitive values are errors, and JSON alone can be refused | Necessary | Operators approved values that nobody could see, and secrets entered the log. `declog apply` decides once they are known. The excess is V4-36 |
-| X25 | Peers get the encrypted rationales of a redacted entry | Open: [V4-21](../bugs/v4-21-guessed-evidence.md) | A guess of the evidence can decrypt them |
+| X25 | Peers get the encrypted rationales of a redacted entry | Closed for new entries: [V4-21](../bugs/v4-21-guessed-evidence.md) | A guess of the evidence could decrypt them |
 | X26 | Unhealthy validators count toward the removal limit; 1 of 4 needs `f` = 0 | Necessary; open: N107 | Otherwise fewer than `t+1` honest holders could remain. Four validators with `f` = 1 still need two steps for a replacement |
 | X27 | Dates in evidence can reveal a test | Necessary | The log cannot tell which bytes of evidence are dates, and altering them would alter the labeled case |
 | X28 | Probes and replacements of overdue calls exceed `max_concurrency` | Trade | A queued probe would wait behind hung calls, and canceling a slow call would be a second draw. An agent needs twice that many slots, plus its probes |

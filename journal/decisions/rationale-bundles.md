@@ -135,7 +135,7 @@ They depend on who the attacker is.
 | A validator that was a member before the redaction | It had to be able to serve the text, and nobody can see whether it kept a copy. That is a limit, with or without a guess |
 | A validator that joined later, or a key or `t+1` disks that were stolen later | It needs all of the evidence, and learns nothing more about that. But it learns what the judges wrote, which a salt would prevent, so this is no limit |
 
-The last row stays open. Salting every bundle with an unattested item would close it for new entries, at the cost of up to two rounds per decision and of the item cache.
+The last row stayed open until [every bundle got a salt](evidence-salt.md). Our reasoning at the time: salting every bundle with an unattested item would close it for new entries, at the cost of up to two rounds per decision and of the item cache.
 A salt from the client's key would be equal in all attempts and cost no round, but needs a new field in every submission, and the same transform.
 
 ## Redactions and removals before the conversion

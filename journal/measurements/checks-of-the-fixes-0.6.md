@@ -9,7 +9,7 @@ All runs used loopback on three shared cores, with four validators unless stated
 |---|---|---|---|
 | Disclosure file | A composed ARN, a long instance key in a gap, a module's sensitive output | A wildcard permitted the copy | [V6-90](../bugs/v6-90-wildcard-permits-copies.md), fixed |
 | Disclosure file | A remote output or a sensitive map's key as an instance key; a remote output in a condition's key | The missing line had no warning | [V6-91](../bugs/v6-90-wildcard-permits-copies.md#v6-91-some-possible-secrets-had-no-warning), fixed |
-| Disclosure file | `plan --create` of the deletion of a policy with a marked role | OpenTofu's output had the copy in the ID | [V6-92](../bugs/v6-92-terraform-output-has-copies.md), fixed except for the errors of a failed plan |
+| Disclosure file | `plan --create` of the deletion of a policy with a marked role | OpenTofu's output had the copy in the ID | [V6-92](../bugs/v6-92-terraform-output-has-copies.md), fixed |
 | V6-3 | An attestor with a full or closed pipe, whose command prints a line | No evidence | [V6-93](../bugs/v6-3-blocked-log-output.md#v6-93-the-children-of-an-attestor-or-a-gateway), fixed |
 | V6-2 | `store-id` deleted in a shared store | `least_redundancy` was 1 instead of 0 for some seconds | [V6-94](../bugs/v6-2-shared-store-counts-many-times.md#v6-94-a-replaced-id-counted-a-shared-store-twice), fixed |
 | V5-200 | The new `status` with validators of 0.5 | It said that deletions cannot commit, just after one had committed with its backup in its own store | Fixed, and run again |
