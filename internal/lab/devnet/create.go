@@ -120,6 +120,15 @@ func Create(ctx context.Context, options Options) (*Deployment, error) {
 	return d, genesis.WriteFile(d.GetGenesisPath(), source)
 }
 
+// scaleSharedBlockInterval keeps the signature checks of all validators per second at those of 64, as far as the leader
+// timeout allows. Each validator checks a quorum's signatures in each round.
+func scaleSharedBlockInterval(parameters *pb.Parameters, validatorCount int) int64 {
+	const unscaledCount, minBlocksPerLeaderTimeout = 64, 4
+	count := int64(max(validatorCount, unscaledCount))
+	intervalMs := parameters.GetBlockIntervalMs() * count * count / (unscaledCount * unscaledCount)
+	return min(intervalMs, parameters.GetLeaderTimeoutMs()/minBlocksPerLeaderTimeout)
+}
+
 // generateGenesis returns a genesis without profiles, and its keys.
 func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 	if options.LoadClientCount < 0 || options.LoadClientCount > maxLoadClients {
@@ -143,6 +152,8 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 	parameters := configuration.Parameters
 	if len(slices.Compact(slices.Sorted(slices.Values(options.Hosts)))) == options.ValidatorCount {
 		parameters.BlockIntervalMs = genesis.DedicatedBlockIntervalMs
+	} else {
+		parameters.BlockIntervalMs = scaleSharedBlockInterval(parameters, len(validators))
 	}
 	parameters.BlockIntervalMs = cmp.Or(options.Scenario.Cluster.BlockIntervalMs, parameters.BlockIntervalMs)
 	parameters.LeaderTimeoutMs = cmp.Or(options.Scenario.Cluster.LeaderTimeoutMs, parameters.LeaderTimeoutMs)

@@ -17,11 +17,16 @@ type relayNetwork struct {
 	// liars drop each message that they should forward.
 	liars                        []*node
 	forwardedCount, droppedCount int
+	linkBoundBytes               int
+	// broadcastOrders has the leaders that have ranked their followers.
+	broadcastOrders map[*process][]int
 }
 
 // useRelays makes leaders prefer relays from the start.
 func (s *simulation) useRelays() *relayNetwork {
-	s.network.relays = &relayNetwork{byProcess: map[*process]*blockstream.Relay{}}
+	s.network.relays = &relayNetwork{
+		byProcess: map[*process]*blockstream.Relay{}, broadcastOrders: map[*process][]int{}, linkBoundBytes: 1,
+	}
 	return s.network.relays
 }
 
@@ -29,20 +34,29 @@ func (p *process) getRelay() *blockstream.Relay {
 	relays := p.network.relays.byProcess
 	if relays[p] == nil {
 		relays[p] = blockstream.NewRelay(blockstream.RelayConfig{
-			Committee: p.epoch.Committee, Self: p.self, Signer: p, Scheduler: p, Network: relayLinks{p}, LinkBoundBytes: 1,
-			GetRoundTrip: func(peer int) time.Duration {
-				receiver := p.nodesByValidator[getMemberNumber(p.peers[peer])][0]
-				return 2 * (p.network.baseLatency + p.network.links[p.index][receiver.index].latency)
-			},
+			Committee: p.epoch.Committee, Self: p.self, Signer: p, Scheduler: p, Network: relayLinks{p},
+			LinkBoundBytes: p.network.relays.linkBoundBytes, GetRoundTrip: p.getRoundTrip,
+			SetBroadcastOrder: func(peers []int) { p.network.relays.broadcastOrders[p] = peers },
 		})
 	}
 	return relays[p]
 }
 
+func (p *process) getRoundTrip(peer int) time.Duration {
+	receiver := p.nodesByValidator[getMemberNumber(p.peers[peer])][0]
+	return 2 * (p.network.baseLatency + p.network.links[p.index][receiver.index].latency)
+}
+
 type relayLinks struct{ *process }
 
 func (l relayLinks) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
-	l.transmitToAll(lane, message, message)
+	order, isRanked := l.network.relays.broadcastOrders[l.process]
+	if !isRanked {
+		l.transmitToAll(lane, message, message)
+	}
+	for _, peer := range order {
+		l.transmitToPeer(peer, lane, message)
+	}
 }
 
 func (l relayLinks) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {

@@ -54,6 +54,10 @@ func (s *simulation) startRegions(regionCount int, roundTrip time.Duration) {
 	if s.modelSeparateMachines(); *benchmarkUsesRelays {
 		s.useRelays()
 	}
+	s.separateRegions(regionCount, roundTrip)
+}
+
+func (s *simulation) separateRegions(regionCount int, roundTrip time.Duration) {
 	for _, sender := range s.nodes {
 		for _, receiver := range s.nodes {
 			if sender.index%regionCount != receiver.index%regionCount {

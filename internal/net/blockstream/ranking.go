@@ -34,3 +34,20 @@ func (r *voterRanking) addRound(arrivals []int) []int {
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(r.meanPositions[a], r.meanPositions[b]) })
 	return order
 }
+
+// deferNearPeers moves the peers of the leader's region to the end of order, if a quorum needs others. Their votes
+// then have a round trip to spare.
+func (r *router) deferNearPeers(order []int) []int {
+	if r.isNear(order[max(r.config.Committee.GetQuorumSize()-2, 0)]) { // The leader is in the quorum, and ranks last.
+		return order
+	}
+	var near, far []int
+	for _, peer := range order {
+		if r.isNear(peer) {
+			near = append(near, peer)
+		} else {
+			far = append(far, peer)
+		}
+	}
+	return append(far, near...)
+}

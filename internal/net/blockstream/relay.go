@@ -113,7 +113,7 @@ func (r *Relay) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
 		return
 	}
 	if r.router.finishRound(header); sent.hasRelays() {
-		r.config.Scheduler.RunAfter(r.router.getResendTimeout(), func() { r.resendProposal(sent, message) })
+		r.config.Scheduler.RunAfter(r.router.getResendTimeout(sent), func() { r.resendProposal(sent, message) })
 	}
 }
 

@@ -14,13 +14,15 @@ import (
 )
 
 const (
-	// firstRoutedRound keeps relays out of a change of the leader.
-	firstRoutedRound = 16
+	// firstRoutedRound keeps relays out of a change of the leader. If its link is the limit, its blocks would grow with
+	// each direct round, so they start after the first checkpoint, in firstLinkBoundRound.
+	firstRoutedRound, firstLinkBoundRound = 16, 5
 	// minRoutedBytes is the leader's traffic in one round from which sending it takes longer than a further hop.
 	minRoutedBytes = 768 << 10
-	// minRoutedPeers is the number of near and timely peers from which groups pay.
+	// minRoutedPeers is the number of timely peers from which groups pay.
 	minRoutedPeers = 24
-	// maxRelayRoundTrip keeps relays and their groups in the leader's region.
+	// maxRelayRoundTrip keeps relays in the leader's region. Their groups can be anywhere, and are at most that much
+	// farther than from the leader.
 	maxRelayRoundTrip = 8 * time.Millisecond
 	// A validator that has voted on none of the last recentRoundCount blocks is excluded from the groups.
 	recentRoundCount = 8
@@ -32,12 +34,15 @@ const (
 	// On average one round in probePeriod takes the route that the router does not prefer. It is compared with the
 	// round before it, and comparedProbeCount such pairs give the slowdown by relays.
 	probePeriod, comparedProbeCount = 16, 8
+	// The period of direct probes grows by probePeriod for each directProbeBytes that one takes, which bounds their cost.
+	directProbeBytes = 10 << 20
 	// The router prefers relays below a slowdown of maxSlowdown. From linkBoundBytes in a round, the leader's link
 	// limits the rate, and it prefers them below maxLinkBoundSlowdown.
-	maxSlowdown, linkBoundBytes, maxLinkBoundSlowdown = 0.9, 5 << 20, 1.25
+	maxSlowdown, linkBoundBytes, maxLinkBoundSlowdown = 1.0, 5 << 20, 1.25
 	// A proposal is sent again directly after resendFactor times the mean time to a quorum, but at least
-	// minResendTimeout.
-	resendFactor, minResendTimeout = 3, 30 * time.Millisecond
+	// minResendTimeout. The time for its two hops at slowLinkBytesPerSecond is added, because the mean does not cover
+	// the first block of a burst, and needless copies of that would occupy the link for several rounds.
+	resendFactor, minResendTimeout, slowLinkBytesPerSecond = 3, 30 * time.Millisecond, 125_000_000
 	// averagedRoundCount is about the number of rounds in that mean.
 	averagedRoundCount = 8
 )
@@ -61,6 +66,7 @@ type router struct {
 	relayedTime, directTime time.Duration
 	pairCount               int
 	slowdown                float64
+	hasCompared             bool
 }
 
 type exclusion struct{ duration, endsAt time.Duration }
@@ -123,24 +129,38 @@ func (r *router) finishRound(header *pb.BlockHeader) {
 	proposed.blockID, proposed.proposedAt = signing.HashBlockHeader(header), r.config.Scheduler.GetElapsed()
 	r.next = &round{term: header.GetTerm(), number: header.GetRound() + 1}
 	byteCount := proposed.byteCount * r.config.Committee.GetSize()
-	isEstablished := len(r.recent) > 0 && r.next.number >= firstRoutedRound
-	if byteCount >= minRoutedBytes && isEstablished && !r.config.SendsDirectly {
-		isLinkBound := byteCount >= cmp.Or(r.config.LinkBoundBytes, linkBoundBytes)
-		r.routeNextRound(r.slowdown < maxSlowdown || isLinkBound && r.slowdown < maxLinkBoundSlowdown)
+	isLinkBound := byteCount >= cmp.Or(r.config.LinkBoundBytes, linkBoundBytes)
+	isEstablished := r.next.number >= firstRoutedRound || isLinkBound && r.next.number >= firstLinkBoundRound
+	if byteCount >= minRoutedBytes && len(r.recent) > 0 && isEstablished && !r.config.SendsDirectly {
+		prefersRelays := r.slowdown < maxSlowdown || isLinkBound && r.slowdown < maxLinkBoundSlowdown
+		r.routeNextRound(prefersRelays, r.drawProbe(proposed, prefersRelays))
 	}
 	if len(r.recent) >= rankedRoundAge && r.config.SetBroadcastOrder != nil {
-		r.config.SetBroadcastOrder(r.ranking.addRound(r.recent[rankedRoundAge-1].arrivals))
+		order := r.ranking.addRound(r.recent[rankedRoundAge-1].arrivals)
+		r.config.SetBroadcastOrder(r.deferNearPeers(order))
 	}
 	r.recent = slices.Insert(r.recent[:min(len(r.recent), recentRoundCount-1)], 0, proposed)
 }
 
-func (r *router) routeNextRound(prefersRelays bool) {
+// drawProbe reports whether the round after previous takes the route that is not preferred. Until the first comparison
+// every second one tries relays, so that a slow link soon gets them.
+func (r *router) drawProbe(previous *round, prefersRelays bool) bool {
+	switch {
+	case prefersRelays:
+		return r.random.IntN(probePeriod*(1+previous.byteCount*r.config.Committee.GetSize()/directProbeBytes)) == 0
+	case !r.hasCompared:
+		return !previous.hasRelays()
+	}
+	return r.random.IntN(probePeriod) == 0
+}
+
+func (r *router) routeNextRound(prefersRelays, isProbe bool) {
 	members, candidates := r.listMembers()
 	relayCount, next := int(math.Ceil(math.Sqrt(float64(len(members))))), r.next
 	if len(members) < minRoutedPeers || len(candidates) < relayCount {
 		return
 	}
-	if next.isProbe = r.random.IntN(probePeriod) == 0; next.isProbe == prefersRelays {
+	if next.isProbe = isProbe; isProbe == prefersRelays {
 		return
 	}
 	r.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
@@ -170,15 +190,18 @@ func (r *router) listMembers() (members, candidates []int) {
 		}
 	}
 	for peer := range voters.All() {
-		if r.config.GetRoundTrip(peer) > maxRelayRoundTrip || now < r.memberExclusions[peer].endsAt {
+		if now < r.memberExclusions[peer].endsAt {
 			continue
 		}
-		if members = append(members, peer); prompt.Contains(peer) && now >= r.relayExclusions[peer].endsAt {
+		members = append(members, peer)
+		if prompt.Contains(peer) && now >= r.relayExclusions[peer].endsAt && r.isNear(peer) {
 			candidates = append(candidates, peer)
 		}
 	}
 	return members, candidates
 }
+
+func (r *router) isNear(peer int) bool { return r.config.GetRoundTrip(peer) <= maxRelayRoundTrip }
 
 // hasQuorum counts the leader's own vote.
 func (r *router) hasQuorum(proposed *round) bool {
@@ -220,7 +243,7 @@ func (r *router) compareRounds(probe, previous *round) {
 	}
 	r.relayedTime, r.directTime = r.relayedTime+relayed.quorumTime, r.directTime+direct.quorumTime
 	if r.pairCount++; r.pairCount == comparedProbeCount {
-		r.slowdown = float64(r.relayedTime) / float64(r.directTime)
+		r.slowdown, r.hasCompared = float64(r.relayedTime)/float64(r.directTime), true
 		r.relayedTime, r.directTime, r.pairCount = 0, 0, 0
 	}
 }
@@ -238,8 +261,9 @@ func (r *router) excludeRelay(relay int) {
 	r.relayExclusions[relay].addLoss(r.config.Scheduler.GetElapsed())
 }
 
-func (r *router) getResendTimeout() time.Duration {
-	return max(resendFactor*r.quorumTime, minResendTimeout)
+func (r *router) getResendTimeout(proposed *round) time.Duration {
+	transferTime := time.Duration(2*len(proposed.relays)*proposed.byteCount) * time.Second / slowLinkBytesPerSecond
+	return max(resendFactor*r.quorumTime, minResendTimeout) + transferTime
 }
 
 // handleTimeout returns the members of groups to which the leader must send the proposal itself.

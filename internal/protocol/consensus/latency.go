@@ -67,7 +67,7 @@ func (c *Core) MeasureQuorumDelay(now time.Duration) {
 func (c *Core) requestLatencyProbe(interval time.Duration) {
 	m := &c.latency
 	if longest := m.getLongestSample(); longest > c.timers.grace && m.samples[0] < longest/4 {
-		interval = c.timers.gossip
+		interval = c.timers.probe
 	}
 	if m.isProbing || m.startedAt != 0 && !c.checkDeadline(m.startedAt+interval) {
 		return
@@ -77,7 +77,7 @@ func (c *Core) requestLatencyProbe(interval time.Duration) {
 }
 
 func (c *Core) advanceLatencyProbe() {
-	m, quorumSize, interval := &c.latency, c.committee.GetQuorumSize(), c.timers.retransmit
+	m, quorumSize, interval := &c.latency, c.committee.GetQuorumSize(), c.timers.broadcast
 	if c.now-m.startedAt > maxQuorumDelay {
 		interval = c.timers.leader
 	}
