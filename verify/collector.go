@@ -70,9 +70,8 @@ func (c *ballotCollector) readBallots(height uint64) ([]*ballot.Proof, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read block %d: %w", height, err)
 	}
-	signedBallots, _ := ballot.DecodePayload(block.GetPayload()) // A malformed payload has no ballots.
 	var proofs []*ballot.Proof
-	for _, signed := range signedBallots {
+	for _, signed := range ballot.ListBallots(block) {
 		body, attempts, err := ballot.DecodeWithBytes(signed, nil)
 		if err != nil {
 			continue

@@ -10,8 +10,11 @@ func init() {
 		},
 		mutant{
 			"a stored profile gets the required minimums",
-			[]patch{{"internal/protocol/ledger/profiles.go", "!l.getRules().EnforcesLineageBudgets", "true"}},
-			ledgerPackage, "TestStoredProfileLeavesNoRoomToExceedABudget", "attempt is not pending",
+			[]patch{{
+				"internal/protocol/ledger/decision.go",
+				"result := p.domain.Rule.EvaluateTally(tally)", "result := p.domain.Rule.GetStated().EvaluateTally(tally)",
+			}},
+			ledgerPackage, "TestStoredProfileLeavesNoRoomToExceedABudget", "but the commit rule gives",
 		},
 		mutant{
 			"a commit needs a profile in the configuration in force",

@@ -72,7 +72,7 @@ func init() {
 			"TestResourceThatOnlyTheProposerNamesBlocksNothing", "is CLAIM_DENIAL_CONFLICT,"),
 		buildClaimMutant("only a supporting item writes a part", "conflicts.go", "Parameters, p.writesParts)", "Parameters, nil)",
 			"TestItemThatSupportsNoObligationWritesNoPart", "is CLAIM_DENIAL_CONFLICT,"),
-		buildClaimMutant("version 3 skips a ballot with an evidence summary", "laterattempts.go", "if len(kept) < len(batch.Ballots) {", "if false {",
+		buildClaimMutant("version 3 skips a ballot with an evidence summary", "../../legacy/ledger/laterattempts.go", "if len(kept) < len(batch.Ballots) {", "if false {",
 			"TestVersion3IgnoresRestrictionsAndEvidenceSummaries", "admitted attempts is"),
 		buildClaimMutant("an objection is compared with its own source", "footprint.go", "isRefused && !isWithdrawn &&", "isRefused && false &&",
 			"TestNewerUnrelatedItemHidesNoObjection", granted),

@@ -66,8 +66,8 @@ func init() {
 			"TestRandomBatchesLeaveNoVoteWithoutADurableRationale", "voters without a durable rationale",
 		},
 		{
-			"an earlier block skips the ballot fields of version 6", directory +
-				"laterattempts.go", " && !hasVersion6Field(record.Ballot)", "",
+			"an earlier block skips the ballot fields of version 6", directory + "legacy.go",
+			"if isLegacyVersion(header.GetVersion()) {\n\t\tresult", "if false {\n\t\tresult",
 			"TestBlockOfVersion5SkipsABallotWithAFieldOfVersion6", "admitted attempts",
 		},
 		{
@@ -82,7 +82,7 @@ func init() {
 		},
 		{
 			"a stage widens at once for dissent outside it", directory + "panel.go",
-			"case l.getRules().IsVersion6 && rule.MayCommit", "case false && rule.MayCommit",
+			"!p.commitsWithMembers(tally, current):", "false:",
 			"TestCommitThatAwaitsDissentOutsideTheStageWidensAtOnce", "widened attempts is",
 		},
 	} {

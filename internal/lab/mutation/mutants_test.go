@@ -89,7 +89,7 @@ var mutants = []mutant{
 	},
 	{
 		"a bundle of rationales needs more than f checks",
-		[]patch{{"internal/protocol/ledger/rationalecandidates.go", "(&holders, &c.checkedBy)", "(&holders, &holders)"}},
+		[]patch{{"internal/legacy/ledger/rationales.go", "(&holders, &c.checkedBy)", "(&holders, &holders)"}},
 		"./internal/protocol/ledger", "TestRationaleBundleNeedsAQuorumOfHoldersAndMoreThanFCheckers", "bundles with f checkers",
 	},
 	{
@@ -490,7 +490,7 @@ var mutants = []mutant{
 	{
 		"a correction of ledger time revokes signatures",
 		[]patch{{"internal/protocol/ledger/correction.go", "isRevoked: true", "isRevoked: false"}},
-		"./internal/protocol/ledger", "TestCorrectionRevokesTheExpiriesOfForgottenKeys", `ignored attempts are \[\]`,
+		"./internal/protocol/ledger", "TestRevokedExpiryIsRefusedOnlyIfOldStatementsWouldApply", `ignored attempts are \[\]`,
 	},
 	{
 		"first verdict is final",
@@ -550,7 +550,7 @@ var mutants = []mutant{
 	},
 	{
 		"an interrupted proposal uses an attempt",
-		[]patch{{"internal/protocol/ledger/draw.go", "p.needsVotes() && l.getRules().CountsInterruptedDraws || ", ""}},
+		[]patch{{"internal/protocol/ledger/draw.go", "p.needsVotes() || ", ""}},
 		"./internal/protocol/ledger", "TestInterruptedProposalUsesAnAttemptFromVersion4", "NeedsVotes of the retry",
 	},
 	{
@@ -565,7 +565,7 @@ var mutants = []mutant{
 	},
 	{
 		"only operators waive a lineage",
-		[]patch{{"internal/protocol/ledger/automaticwaiverreplay.go", "if l.getRules().HasOnlySignedWaivers {\n\t\treturn", "if false {\n\t\treturn"}},
+		[]patch{{"internal/protocol/ledger/outage.go", "\treturn \"\"\n", "\tfor _, outage := range l.outage.logged {\n\t\treturn outage.GetLineage()\n\t}\n\treturn \"\"\n"}},
 		simPackage, "TestPartitionKeepsTheVetoWithContinueInOutage", "expected no waiver",
 	},
 	{
@@ -697,7 +697,7 @@ var mutants = []mutant{
 	},
 	{
 		"the ledger ignores a postdated attempt",
-		[]patch{{"internal/protocol/ledger/retrybound.go", "l.getRules().IgnoresPostdatedAttempts", "false"}},
+		[]patch{{"internal/protocol/ledger/retrybound.go", "boundMs > l.timeMs+", "false && boundMs > l.timeMs+"}},
 		"./internal/protocol/ledger", "TestAttemptIsAdmittedOnlyWithinTheRangeThatItsRetrySearches", "idempotency window",
 	},
 	{

@@ -66,7 +66,7 @@ func init() {
 			[]patch{{"internal/server/voting/judging.go", "&& !v.config.HasDependentJudgeCalls", ""}},
 			simPackage, "TestOrphanedAttemptReachesNoJudgeWithDependentCalls", "expected 0",
 		},
-		buildClaimMutant("a missing report ends no outage", "outagereports.go", "if l.getRules().RequiresRecoveryReports {", "if false {",
+		buildClaimMutant("a missing report ends no outage", "outagereports.go", "stale = stale.Union(l.findUnrecovered())", "",
 			"TestOnlyReportsOfARecoveryEndAnOutage", "list of outage entries"),
 	)
 }

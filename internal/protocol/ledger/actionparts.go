@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxBallotActionBytes is the limit on Ballot.signed_action from version 3 on. It nearly fills a ballot.
+	// maxBallotActionBytes is the limit on Ballot.signed_action. It nearly fills a ballot.
 	maxBallotActionBytes = 252 << 10
 	// actionPartBytes is the size of the parts of a larger action.
 	actionPartBytes = 192 << 10
@@ -35,7 +35,7 @@ func (l *Ledger) EncodeBallotAction(validator int, encoded []byte) []byte {
 // decodeActionPart returns nil unless the ballot has a part of an action.
 func (l *Ledger) decodeActionPart(source *pb.Ballot) *pb.ActionPart {
 	part := &pb.ActionPart{}
-	if !l.getRules().HasActionParts || signing.Unmarshal(source.GetSignedAction(), part) != nil || len(part.GetData()) == 0 {
+	if signing.Unmarshal(source.GetSignedAction(), part) != nil || len(part.GetData()) == 0 {
 		return nil
 	}
 	return part

@@ -12,7 +12,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
-	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // The reasons for which an attempt is not admitted. Each is returned wrapped, with the values concerned.
@@ -33,6 +32,9 @@ var (
 	ErrUnresponsive = errors.New("too few validators are responsive to decide a proposal")
 	// ErrStaleConfiguration is retryable: the ingress must prepare the attempt under the configuration in force.
 	ErrStaleConfiguration = errors.New("attempt names a configuration that is not in force")
+	// ErrUpgradeRequired is retryable.
+	ErrUpgradeRequired = errors.New(
+		"the log has protocol version 1, and admits proposals again after 'declog governance apply --upgrade'")
 	// ErrInvalidAttempt is final.
 	ErrInvalidAttempt = errors.New("attempt is invalid")
 
@@ -65,6 +67,18 @@ func (l *Ledger) newDomainMatcher(source *pb.Proposal) domainMatcher {
 			return nil, err
 		}
 		return l.current.findDomain(l.log.MatchDomain(change)), nil
+	}
+}
+
+// checkAdmitting returns an error while the ledger admits no attempt at all.
+func (l *Ledger) checkAdmitting() error {
+	switch {
+	case l.IsDraining():
+		return ErrEpochEnding
+	case l.log.NeedsUpgrade():
+		return ErrUpgradeRequired
+	default:
+		return nil
 	}
 }
 
@@ -119,7 +133,7 @@ func (l *Ledger) checkAdmission(signed *pb.SignedProposal, proposalID signing.Di
 			return err
 		}
 	}
-	return l.checkExpiry(signed)
+	return l.checkExpiry(signed.GetExpiresAtMs())
 }
 
 func (l *Ledger) checkKey(source *pb.Proposal, proposalID, keyID signing.Digest) error {
@@ -143,15 +157,8 @@ func CheckLifetime(parameters *pb.Parameters, expiresAtMs, timeMs int64) error {
 	return nil
 }
 
-func (l *Ledger) checkExpiry(signed *pb.SignedProposal) error {
-	expiresAtMs := signed.GetExpiresAtMs()
-	if err := CheckLifetime(l.log.Parameters, expiresAtMs, l.timeMs); err != nil {
-		return err
-	}
-	if l.getRules().TracksCorrections { // Once real time reaches a corrected period, every new signature has a revoked expiry.
-		return nil
-	}
-	return l.history.checkExpiry(expiresAtMs)
+func (l *Ledger) checkExpiry(expiresAtMs int64) error {
+	return CheckLifetime(l.log.Parameters, expiresAtMs, l.timeMs)
 }
 
 // admitAttempts gives each attempt of the block its position, and admits or ignores it.
@@ -162,15 +169,10 @@ func (l *Ledger) admitAttempts(batch *Batch) {
 	l.positions.addBlock(l.header.GetHeight(), batch.Attempts, l.steadyMs)
 	l.result.Admitted = make([]signing.Digest, 0, len(batch.Attempts))
 	candidates := batch.listCandidates(l.log)
-	var forgers validatorset.Set
 	var limit pendingLimit
 	for offset := range batch.Attempts {
 		ordered, candidate := &batch.Attempts[offset], &candidates[offset]
 		position := ballot.Position{Height: l.header.GetHeight(), Offset: uint32(offset)}
-		if ordered.Attempt.GetEncoding() == nil && !l.getRules().IgnoresOrphanReports && !errors.Is(candidate.err, errBallotSignature) {
-			l.chargeOrphan(ordered, position, &forgers)
-			continue
-		}
 		err := l.admitAttempt(ordered, candidate, position, &limit)
 		switch {
 		case errors.Is(err, errBallotSignature):
@@ -197,7 +199,7 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	if err := l.checkKey(signed.GetProposal(), candidate.id, candidate.keyID); err != nil {
 		return err
 	}
-	if err := cmp.Or(l.checkExpiry(signed), l.checkRetryBound(ordered.Attempt), l.checkReplay(ordered.ID, signed.GetExpiresAtMs())); err != nil {
+	if err := cmp.Or(l.checkExpiry(signed.GetExpiresAtMs()), l.checkRetryBound(ordered.Attempt), l.checkReplay(ordered.ID, signed.GetExpiresAtMs())); err != nil {
 		return err
 	}
 	if err := l.checkAdmitting(); err != nil {
@@ -289,7 +291,6 @@ func (l *Ledger) createProposal(candidate *candidate, ordered *BatchAttempt, pos
 		l.limitAttempt(p, ordered.Attempt)
 	}
 	l.addProposal(p)
-	l.throttle.addCounts(p, 1, 0)
 	return p
 }
 

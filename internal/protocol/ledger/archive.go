@@ -67,7 +67,7 @@ func (l *Ledger) applyAcknowledgements(batch *Batch) {
 	l.trackLongDecisions()
 	for _, record := range batch.Ballots {
 		encoded := record.Ballot.GetSegment()
-		if !record.IsValid || len(encoded) == 0 || len(encoded) > maxAcknowledgementBytes || l.isRationaleAcknowledgement(encoded) {
+		if !record.IsValid || len(encoded) == 0 || len(encoded) > maxAcknowledgementBytes || isRationaleAcknowledgement(encoded) {
 			continue
 		}
 		segment := &pb.Segment{}
@@ -100,8 +100,7 @@ func (a *archiveState) addAcknowledgement(validator int, digest signing.Digest) 
 }
 
 // isDurable reports whether a quorum has acknowledged the record, and its shards restore the segment. They then survive
-// t losses, unless the segment was coded for a committee of another size. Version 2 also required that of such a segment,
-// which stopped sealing with t object stores down.
+// t losses, unless the segment was coded for a committee of another size.
 func (l *Ledger) isDurable(segment *pb.Segment, digest signing.Digest) bool {
 	var holders []int
 	for validator, other := range l.archive.acknowledgements {
@@ -110,12 +109,8 @@ func (l *Ledger) isDurable(segment *pb.Segment, digest signing.Digest) bool {
 		}
 	}
 	committee, shardCount := l.log.Committee, segment.GetShardCount()
-	minLossCount := committee.GetFaultTolerance()
-	if l.getRules().SealsAnyLossTolerance {
-		minLossCount = 0
-	}
 	return len(holders) >= committee.GetQuorumSize() && shardCount >= 1 && shardCount <= validatorset.MaxValidators &&
-		genesis.NewShardLayout(int(shardCount)).CountTolerableLosses(holders) >= minLossCount
+		genesis.NewShardLayout(int(shardCount)).CountTolerableLosses(holders) >= 0
 }
 
 // pruneCatalog drops the oldest subtrees on which no entry that must be retained depends.
@@ -139,13 +134,11 @@ func (l *Ledger) pruneCatalog() {
 			} else { // A later segment is older only after a correction of ledger time.
 				heldFromMs = min(heldFromMs, segment.GetEndTimeMs())
 			}
-			if l.getRules().TracksCorrections { // After a correction, a seal can be dated before its entries.
-				heldFromMs = min(heldFromMs, segment.GetSealedAtMs())
-			}
+			// After a correction, a seal can be dated before its entries.
+			heldFromMs = min(heldFromMs, segment.GetSealedAtMs())
 		}
-		if retainedFromMs = min(retainedFromMs, heldFromMs); l.getRules().HoldsBySteadyClock {
-			heldFromSteadyMs = findSteadyClockBefore(a.catalog, heldFromMs)
-		}
+		retainedFromMs = min(retainedFromMs, heldFromMs)
+		heldFromSteadyMs = findSteadyClockBefore(a.catalog, heldFromMs)
 	}
 	// The last segment was sealed just now, so it matches.
 	count := slices.IndexFunc(a.catalog, func(segment *pb.Segment) bool {
@@ -178,7 +171,7 @@ func (l *Ledger) buildArchiveState() *pb.ArchiveState {
 	state := &pb.ArchiveState{
 		Catalog: l.archive.catalog, ConfigurationIndexes: l.archive.configurationIndexes,
 		SealRequests: l.archive.sealRequests.Encode(), SealGrantedAtSteadyClockMs: l.archive.sealGrantedAtSteadyMs, EndsSegment: l.archive.endsSegment,
-		Rationales: l.archive.rationales.buildState(l.getRules().IsVersion6), LongDecisions: l.archive.longDecisions,
+		Rationales: l.archive.rationales.buildState(), LongDecisions: l.archive.longDecisions,
 	}
 	for validator := range l.validators {
 		if digest, isFound := l.archive.acknowledgements[validator]; isFound {
@@ -193,7 +186,7 @@ func (l *Ledger) restoreArchiveState(state *pb.ArchiveState) error {
 	l.archive = archiveState{
 		catalog: state.GetCatalog(), configurationIndexes: state.GetConfigurationIndexes(),
 		sealRequests: bitmaps.decodeSet(state.GetSealRequests()), sealGrantedAtSteadyMs: state.GetSealGrantedAtSteadyClockMs(), endsSegment: state.GetEndsSegment(),
-		rationales: restoreRationaleState(state.GetRationales(), bitmaps), longDecisions: state.GetLongDecisions(),
+		rationales: restoreRationaleState(state.GetRationales()), longDecisions: state.GetLongDecisions(),
 	}
 	for _, acknowledgement := range state.GetAcknowledgements() {
 		digest, err := signing.DecodeDigest(acknowledgement.GetDigest())

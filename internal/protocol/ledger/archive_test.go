@@ -89,7 +89,7 @@ func TestLegalHoldKeepsTheBlocksFromBeforeAStop(t *testing.T) {
 	for _, test := range []struct {
 		version               uint32
 		stopMs, expectedFirst int64
-	}{{version4, 60 * dayMs, 2}, {signing.ProtocolVersion, 60 * dayMs, 1}, {signing.ProtocolVersion, 0, 2}} {
+	}{{signing.ProtocolVersion, 60 * dayMs, 1}, {signing.ProtocolVersion, 0, 2}} {
 		h := newHarness(t)
 		h.blockVersion = test.version
 		h.executeBlock(20)
@@ -110,7 +110,7 @@ func TestLegalHoldKeepsTheBlocksFromBeforeAStop(t *testing.T) {
 }
 
 func TestLegalHoldKeepsEntriesWithFutureDates(t *testing.T) {
-	for version, expectedFirst := range map[uint32]uint64{version2: 2, version3: 0} {
+	for version, expectedFirst := range map[uint32]uint64{signing.ProtocolVersion: 0} {
 		h := newHarness(t)
 		h.blockVersion = version
 		h.executeBlock(20)

@@ -11,7 +11,7 @@ import (
 
 // An attempt is authentic if it passes genesis.Log.InspectAttempt and has its client's signature. More than f checks
 // imply that, and every decision needs them, so the ledger admits an attempt without examining it. It examines
-// the attempt itself before that can affect another attempt, a cooldown, an attempt limit or a throttle.
+// the attempt itself before that can affect another attempt, a cooldown or an attempt limit.
 //
 // A proposal with an attempt that is not known to be authentic has no other attempt.
 
@@ -133,7 +133,6 @@ func (l *Ledger) authenticateAttempts(attempts []*Attempt) {
 		for ingress := range attempt.ingresses.All() {
 			l.result.Ignored = append(l.result.Ignored, Ignored{AttemptID: attempt.ID, Ingress: ingress, Err: err})
 		}
-		l.throttle.undoAdmission(attempt.proposal)
 		l.removeProposal(attempt.proposal, false)
 	}
 }

@@ -75,20 +75,6 @@ func TestForgedAttemptsCountTowardNoLimit(t *testing.T) {
 	}
 	requireEqual(t, "NeedsVotes", h.requirePending(h.admitProposal("genuine", "network")).NeedsVotes(), true)
 	requireEqual(t, "proposal count", len(h.ledger.proposals), 1)
-	requireEqual(t, "admitted count", h.ledger.throttle.clients[newProposal("", "").GetClient()].admittedCount, 1)
-}
-
-func TestForgedAttemptsAreRemovedBeforeCountsAreHalved(t *testing.T) {
-	h := newHarness(t)
-	h.ledger.throttle.halvedAtMs = h.ledger.steadyMs + 1 - activityHalfLifeMs
-	h.restored.throttle.halvedAtMs = h.ledger.throttle.halvedAtMs
-	for index := range 8 {
-		h.queueAttempt(0, h.newAttempt(newProposal(fmt.Sprint("genuine-", index), fmt.Sprint("a", index)), 60_000))
-		h.queueAttempt(3, forgeAttempt(h.newAttempt(newProposal(fmt.Sprint("forged-", index), fmt.Sprint("b", index)), 60_000)))
-	}
-	h.executeBlock(0)
-	h.executeBlock(authenticationDelayMs)
-	requireEqual(t, "admitted count", h.ledger.throttle.clients[newProposal("", "").GetClient()].admittedCount, 4)
 }
 
 // countingVerifier counts the signatures under one key.
@@ -155,17 +141,6 @@ func TestEachClientSignatureOfRepeatedAttemptsIsVerifiedOnceInPrepare(t *testing
 		requireIDs(t, "admitted", h.ledger.Execute(header, batch).Admitted, id)
 		requireEqual(t, step.name+": signatures verified in all", verifier.claimCount, step.expectedCount)
 	}
-}
-
-func TestPreparedStatementsSkipAnAttemptThatTheirBlockRemovesFirst(t *testing.T) {
-	h := newHarness(t)
-	h.ledger.throttle.halvedAtMs = h.ledger.steadyMs + 1 - activityHalfLifeMs
-	h.restored.throttle.halvedAtMs = h.ledger.throttle.halvedAtMs
-	id := h.admitAttempt(3, forgeAttempt(h.newAttempt(newProposal("key", "network"), 60_000)))
-	h.queueEvidence(id)
-	result := h.executeBlock(20)
-	requireIDs(t, "closed", result.Closed, id)
-	requireIDs(t, "available", result.Available)
 }
 
 func TestChecksOfTValidatorsLogNoForgedProposal(t *testing.T) {

@@ -63,13 +63,13 @@ func (l *Ledger) getFirstIndexOfBlock() uint64 {
 
 // trackAuthorizations adds and withdraws authorizations for the block's entries, in log order.
 func (l *Ledger) trackAuthorizations() {
-	if l.getRules().TracksApprovedDomains && l.authorizations.FirstVersion3Height == 0 {
+	if l.authorizations.FirstVersion3Height == 0 {
 		l.authorizations.FirstVersion3Height = l.header.GetHeight()
 	}
-	if l.getRules().TracksEveryPass && l.authorizations.FirstVersion5Index == nil {
+	if l.authorizations.FirstVersion5Index == nil {
 		l.upgradeConflicts()
 	}
-	if l.getRules().ValidatesClaims && l.authorizations.FirstFootprintIndex == nil {
+	if l.authorizations.FirstFootprintIndex == nil {
 		l.authorizations.FirstFootprintIndex = new(l.getFirstIndexOfBlock())
 		l.authorizations.FirstVersion4Height = l.header.GetHeight()
 		l.startInheritance()
@@ -117,14 +117,12 @@ func (l *Ledger) trackCommit(entry *pb.Entry) {
 }
 
 func (l *Ledger) trackApproval(entry *pb.Entry) {
-	record, index, pinned := entry.GetGovernance(), entry.GetIndex(), l.log
-	if l.getRules().PinsApprovals {
-		pinned = l.FindConfiguration(entry.GetConfiguration().GetSequence())
-	}
+	record, index := entry.GetGovernance(), entry.GetIndex()
+	pinned := l.FindConfiguration(entry.GetConfiguration().GetSequence())
 	resolution := record.GetAction().GetResolution()
 	group := &pb.AuthorizationGroup{Client: resolution.GetProposal().GetClient(), LastIndex: index, EscalationIndex: new(resolution.GetEscalationIndex())}
 	assignReviewers(group, record)
-	assignApprovedDomains(group, pinned, resolution.GetProposal(), l.getRules().TracksApprovedDomains)
+	assignApprovedDomains(group, pinned, resolution.GetProposal())
 	l.authorizations.pages.setGroup(index, l.authorizations.addGroup(group), l.getMonotonicTimeMs())
 	if l.mayBeHarmful(resolution.GetEscalationIndex()) {
 		group.Withdrawal = pb.ClaimDenial_CLAIM_DENIAL_LABELLED

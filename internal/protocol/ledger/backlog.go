@@ -56,10 +56,8 @@ func (l *Ledger) findValidatorsBehind(p *proposal, isInGracePeriod bool) validat
 }
 
 func (l *Ledger) wouldCommitWith(p *proposal, tally policy.Tally, furtherEndorsers validatorset.Set) bool {
-	if l.getRules().ExtendsBacklogs { // Confirmations are requested only once they would decide the proposal.
-		tally.Endorsers = p.votes.endorsedBy
-	}
-	tally.Endorsers = tally.Endorsers.Union(furtherEndorsers)
+	// Confirmations are requested only once they would decide the proposal.
+	tally.Endorsers = p.votes.endorsedBy.Union(furtherEndorsers)
 	return p.domain.Rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
 }
 
@@ -69,9 +67,6 @@ func (p *proposal) isInGracePeriod() bool { return p.domain.voteMs < p.graceEndM
 // findRecentlyResponsive includes the validators whose outage may not be logged yet.
 func (l *Ledger) findRecentlyResponsive() validatorset.Set {
 	responsive, oldestMs := l.responsive, l.steadyMs-l.log.Parameters.GetResponsiveWindowMs()-outageGraceMs
-	if !l.getRules().ExtendsBacklogs {
-		return responsive
-	}
 	for index := range validatorset.NewRange(len(l.validators)).Subtract(responsive).All() {
 		if validator := &l.validators[index]; validator.sequence > 0 && validator.orderedAtSteadyMs >= oldestMs {
 			responsive.Add(index)

@@ -27,7 +27,7 @@ type Batch struct {
 	// HasVerifiedBallots may be set before VerifySignatures if AreBallotsValid was true of the same payload and committee.
 	HasVerifiedBallots bool
 
-	// payload is what a block of version 1 is executed from.
+	// payload is what a legacy block is executed from.
 	payload    []byte
 	verifyOnce sync.Once
 	// candidates holds the results of the stateless checks, indexed like Attempts.

@@ -45,7 +45,7 @@ func (l *Ledger) hasEnoughVotes(p *proposal) bool {
 // countMissingVotes leaves out the unusable validators if the domain commits without them.
 func (l *Ledger) countMissingVotes(p *proposal) int {
 	missing := l.awaited.Subtract(p.votes.getAnswered())
-	if l.getRules().AdvancesCanaries && l.canCommit(p.domain) {
+	if l.canCommit(p.domain) {
 		missing = missing.Subtract(l.outage.unusable)
 	}
 	return missing.Count()
@@ -59,7 +59,7 @@ func (l *Ledger) canCommit(d *domain) bool {
 func (l *Ledger) decideCanary(p *proposal, result policy.Result) {
 	// A repeated change is no independent case.
 	isRepeated := l.cooldown.getCount(p.changeID) > 0
-	if isRepeated && l.getRules().MarksRepeatedCanaries {
+	if isRepeated {
 		result = policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT}
 	}
 	if l.decideProposal(p, result) && !isRepeated {
@@ -69,7 +69,7 @@ func (l *Ledger) decideCanary(p *proposal, result policy.Result) {
 
 // advanceCanaries follows a step of the steady clock. A canary's wait must elapse whenever its domain can commit.
 func (l *Ledger) advanceCanaries(d *domain, stepMs int64) {
-	if d.IsObserved || !l.getRules().AdvancesCanaries || !l.canCommit(d) {
+	if d.IsObserved || !l.canCommit(d) {
 		return
 	}
 	if !l.isVoteClockRunning(d) {

@@ -3,8 +3,6 @@ package ledger
 import (
 	"bytes"
 	"slices"
-
-	"github.com/pilgrim-cloud/declog/internal/protocol/rules"
 )
 
 // readerGroup identifies the changes of a claim whose writes of a key do not outdate each other's reads of it:
@@ -39,18 +37,16 @@ func (f *footprint) addAnyResourceRead() {
 // findCycle reports whether the changes of one claim have no order in which each precedes those that write what it reads.
 // If they have one, separate claims in that order would be granted too. Otherwise it returns two entries of which the second
 // outdates the evidence of the first. It is a topological sort, in time linear in the number of changes.
-func findCycle(footprints []storedFootprint, r *rules.Rules) (readerIndex, writerIndex uint64, isFound bool) {
+func findCycle(footprints []storedFootprint) (readerIndex, writerIndex uint64, isFound bool) {
 	if len(footprints) < 2 {
 		return 0, 0, false
 	}
-	if r.NormalizesNames {
-		footprints = slices.Clone(footprints)
-		for offset := range footprints {
-			f := &footprints[offset]
-			read, readsCreations := f.findCreationRead()
-			if f.addAnyResourceRead(); readsCreations && r.IsVersion6 {
-				f.dependencies = append(slices.Clip(f.dependencies), read)
-			}
+	footprints = slices.Clone(footprints)
+	for offset := range footprints {
+		f := &footprints[offset]
+		read, readsCreations := f.findCreationRead()
+		if f.addAnyResourceRead(); readsCreations {
+			f.dependencies = append(slices.Clip(f.dependencies), read)
 		}
 	}
 	// readerCounts covers the changes that are not yet ordered.
@@ -64,13 +60,13 @@ func findCycle(footprints []storedFootprint, r *rules.Rules) (readerIndex, write
 			}
 			readerCounts[d.key][f.getReaderGroup(d.key)]++
 		}
-		for key := range f.listWrites(r) {
+		for key := range f.listWrites() {
 			writers[key] = append(writers[key], offset)
 		}
 		candidates[offset] = offset
 	}
 	findOutdatedKey := func(writer *storedFootprint) (conflictKey, bool) {
-		for key := range writer.listWrites(r) {
+		for key := range writer.listWrites() {
 			if groups := readerCounts[key]; len(groups) > 1 || len(groups) == 1 && groups[writer.getReaderGroup(key)] == 0 {
 				return key, true
 			}

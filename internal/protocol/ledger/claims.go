@@ -114,23 +114,16 @@ func (l *Ledger) CheckClaim(requestID signing.Digest, expiresAtMs int64) error {
 	if l.decidedKeys.getCount(requestID) > 0 {
 		return ErrDuplicateClaim
 	}
-	return l.checkExpiry(&pb.SignedProposal{ExpiresAtMs: expiresAtMs})
+	return l.checkExpiry(expiresAtMs)
 }
 
 func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest, timeMs int64) error {
-	if signed.GetClaim().GetKind() == pb.ClaimKind_CLAIM_KIND_ABORTED && !l.getRules().HasAbortedClaims {
-		return fmt.Errorf("%w: CLAIM_KIND_ABORTED needs protocol version 4", ErrInvalidClaim)
-	}
-	if signed.GetClaim().GetIsExclusive() && !l.getRules().HasExecutionKeys {
-		return fmt.Errorf("%w: is_exclusive needs protocol version 5", ErrInvalidClaim)
-	}
 	if err := l.CheckClaim(requestID, signed.GetExpiresAtMs()); err != nil {
 		return err
 	}
 	l.decidedKeys.addDigest(requestID, l.timeMs)
-	if buckets := l.decidedKeys.buckets; l.getRules().TracksCorrections {
-		buckets[len(buckets)-1].usedAtSteadyMs = l.steadyMs
-	}
+	buckets := l.decidedKeys.buckets
+	buckets[len(buckets)-1].usedAtSteadyMs = l.steadyMs
 	l.history.recordAdmission(l.timeMs)
 	claim := signed.GetClaim()
 	entry := &pb.Entry{Claim: &pb.ClaimRecord{Claim: claim}}
@@ -143,7 +136,7 @@ func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest, ti
 		entry.Claim = l.acquireClaim(claim, timeMs)
 	default:
 		if l.authorizations.recordResult(claim) {
-			l.trackResult(claim, timeMs, l.getRules().GuardsClaimReplays && l.history.checkExpiry(signed.GetExpiresAtMs()) != nil)
+			l.trackResult(claim, timeMs, l.history.checkExpiry(signed.GetExpiresAtMs()) != nil)
 		} else {
 			entry.Claim.Denial, entry.Claim.DeniedIndex = pb.ClaimDenial_CLAIM_DENIAL_NOT_CLAIMED, claim.GetEntryIndexes()[0]
 		}
@@ -199,7 +192,7 @@ func (l *Ledger) findDenial(claimant *genesis.Client, index uint64) (denial pb.C
 		denial = pb.ClaimDenial_CLAIM_DENIAL_EXPIRED
 	case number == noGroup:
 		denial = pb.ClaimDenial_CLAIM_DENIAL_NOT_AUTHORIZED
-	case group.GetWithdrawal() == pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED && a.hasUnknownDomain(group) && l.getRules().NamesUpgradeInDenial:
+	case group.GetWithdrawal() == pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED && a.hasUnknownDomain(group):
 		denial = pb.ClaimDenial_CLAIM_DENIAL_PRECEDES_UPGRADE
 	case isWithdrawn(group):
 		return group.GetWithdrawal(), group.WithdrawalIndex
@@ -219,5 +212,5 @@ func (l *Ledger) findDenial(claimant *genesis.Client, index uint64) (denial pb.C
 // CLAIM_DENIAL_ALREADY_CLAIMED as a pass of the holder, so this does not depend on whether the ledger still knows the holder.
 // A final result also removes the footprint, so only the cutoff tells that apart from an expiry.
 func (l *Ledger) isRetryExpired(index uint64) bool {
-	return l.getRules().TracksEveryPass && l.isFootprintExpired(index) && l.isPastCutoff(index)
+	return l.isFootprintExpired(index) && l.isPastCutoff(index)
 }

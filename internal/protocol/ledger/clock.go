@@ -49,8 +49,6 @@ type domain struct {
 	*genesis.Domain
 	// log is the configuration that has the domain.
 	log *genesis.Log
-	// Rule is the result of selectCommitRules.
-	Rule *policy.Rule
 	// maxWeight is that of the heaviest validator.
 	maxWeight uint64
 	// These are the results of Policy.FindAttestedFields.
@@ -91,9 +89,7 @@ func (l *Ledger) hasResponsiveQuorum() bool {
 
 // advanceTime applies the timestamps of a block's ballots.
 func (l *Ledger) advanceTime(batch *Batch) {
-	if l.getRules().TracksCorrections {
-		l.history.recordVersion2Corrections(l.getMinTimeMs())
-	}
+	l.history.recordVersion2Corrections(l.getMinTimeMs())
 	afterIdle, idleMs := l.listAttemptsAfterIdle()
 	var heard validatorset.Set
 	for _, record := range batch.Ballots {
@@ -122,10 +118,9 @@ func (l *Ledger) advanceTime(batch *Batch) {
 	}
 	l.updateResponsive()
 	l.pruneKeys()
-	l.cooldown.prune(l.getMonotonicTimeMs(), l.getRules().HasWideFingerprints)
+	l.cooldown.prune(l.getMonotonicTimeMs())
 	l.resolutions.prune(l.getMinTimeMs())
 	if l.throttle.isDecayDue(l.steadyMs) {
-		l.authenticateOlderThan(0)
 		l.throttle.decayCounts(l.steadyMs)
 	}
 
@@ -135,7 +130,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 	}
 	for _, d := range l.domains {
 		rule := d.Rule
-		if rule == nil && !l.isObserved(d) {
+		if rule == nil && !d.IsObserved {
 			continue
 		}
 		if l.isVoteClockRunning(d) {

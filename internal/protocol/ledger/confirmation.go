@@ -22,7 +22,7 @@ const (
 // and then requests confirmations. A commit waits until the rejections that would prevent it are confirmed or refuted, which any
 // f+1 honest readers of the bundle do in one exchange. Any other result waits only once, for responsive_window_ms.
 func (l *Ledger) awaitConfirmations(p *proposal, tally policy.Tally, result policy.Result) (isWaiting bool) {
-	if !l.getRules().AwaitsConfirmations || !p.dependsOnConfirmations(tally, result) {
+	if !p.dependsOnConfirmations(tally, result) {
 		return false
 	}
 	isFirstRequest := p.confirmationDeadlineMs == 0

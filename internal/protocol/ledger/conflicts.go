@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/protocol/rules"
 	"github.com/pilgrim-cloud/declog/justification"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -21,7 +20,7 @@ const minEvidenceAgeMs = 72 * 60 * 60 * 1000
 // maxHistoryKeys is 70 minutes of 2,000 distinct keys per second. Above it, the history forgets its oldest writes.
 const maxHistoryKeys = 1 << 23
 
-// conflictState is empty before version 4. Every write of a granted claim is in exactly one of three places: in openWrites,
+// conflictState tracks the claims. Every write of a granted claim is in exactly one of three places: in openWrites,
 // in history under a time that is not before it, or forgotten, and then not after AuthorizationState.forgotten_writes_ms.
 type conflictState struct {
 	footprints footprintTable
@@ -44,22 +43,14 @@ func (r keyRecord) addWriter(entryIndex uint64, delta int64) keyRecord {
 	return keyRecord{key: r.key, value: r.value + delta, indexBits: r.indexBits ^ uint32(entryIndex)}
 }
 
-func (c *conflictState) countOpenWrites(f *footprint, delta int64, r *rules.Rules) {
-	for key := range f.listWrites(r) {
+func (c *conflictState) countOpenWrites(f *footprint, delta int64) {
+	for key := range f.listWrites() {
 		c.openWrites.setRecord(c.openWrites.findRecord(key).addWriter(f.entryIndex, delta), 0)
 	}
 }
 
-// setWrite returns the new value of AuthorizationState.forgotten_writes_ms. While the history has more than maxKeyCount keys,
-// each rewrite of a shard shortens the period that it covers by a small part.
-func (c *conflictState) setWrite(write keyRecord, forgottenMs, nowMs int64, maxKeyCount int) int64 {
-	if c.history.setRecord(write, forgottenMs) && c.history.pageRecordCount > maxKeyCount {
-		return forgottenMs + (nowMs-forgottenMs)/keyShardCount
-	}
-	return forgottenMs
-}
-
-// setBoundedWrite is setWrite from version 5 on. The shard that has grown gives up as many of its oldest writes as exceed maxKeyCount.
+// setBoundedWrite returns the new value of AuthorizationState.forgotten_writes_ms.
+// The shard that has grown gives up as many of its oldest writes as exceed maxKeyCount.
 // A write that is dated after nowMs stays, because the result cannot stand for it.
 func (c *conflictState) setBoundedWrite(write keyRecord, forgottenMs, nowMs int64, maxKeyCount int) int64 {
 	if c.history.setRecord(write, forgottenMs) && c.history.pageRecordCount > maxKeyCount {
@@ -70,12 +61,8 @@ func (c *conflictState) setBoundedWrite(write keyRecord, forgottenMs, nowMs int6
 
 func (l *Ledger) setWrite(write keyRecord) {
 	a := &l.authorizations
-	setWrite := l.conflicts.setWrite
-	if l.getRules().BoundsHistory {
-		setWrite = l.conflicts.setBoundedWrite
-	}
-	forgottenMs := setWrite(write, a.GetForgottenWritesMs(), l.timeMs, maxHistoryKeys)
-	if l.getRules().KeepsLatestDates && forgottenMs != a.GetForgottenWritesMs() {
+	forgottenMs := l.conflicts.setBoundedWrite(write, a.GetForgottenWritesMs(), l.timeMs, maxHistoryKeys)
+	if forgottenMs != a.GetForgottenWritesMs() {
 		forgottenMs = max(forgottenMs, a.GetForgottenWritesMs())
 		a.EvictedWritesMs = forgottenMs
 	}
@@ -101,12 +88,11 @@ func getMaxEvidenceTimeMs(log *genesis.Log, timeMs int64) int64 {
 func (l *Ledger) trackDecision(p *proposal) {
 	appended := &l.result.Entries[len(l.result.Entries)-1]
 	switch entry := appended.Entry; {
-	case !l.getRules().ValidatesClaims:
 	case entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
 		l.addFootprint(footprint{entryIndex: entry.GetIndex(), changeKey: conflictKey(p.changeID[:])}, entry, p.configuration.Parameters, p.writesParts)
 	case entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_REFUSED:
 		l.trackRefusal(p, appended.Encoded)
-	case p.bypassReason == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT && !p.isCanary && l.getRules().RefusesBeyondAttemptLimit:
+	case p.bypassReason == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT && !p.isCanary:
 		l.trackUnjudgedEvidence(p, entry.GetIndex())
 	}
 }
@@ -144,15 +130,8 @@ func (l *Ledger) addFootprint(f footprint, decided *pb.Entry, parameters *pb.Par
 	c := &l.conflicts
 	f.sources, f.dependencies = c.sources[:0], c.dependencies[:0]
 	f.addEvidence(decided, getMaxEvidenceTimeMs(l.log, decided.GetLedgerTimeMs()), writesParts)
-	if l.getRules().NormalizesNames {
-		f.affectedNames = append(f.affectedNames, genesis.ListKubernetesNames(decided.GetDecision().GetSignedProposal().GetProposal().GetChange())...)
-	}
-	f.addCreationFacts(decided.GetDecision().GetSignedProposal().GetProposal().GetChange(), l.getRules().IsVersion6)
-	if !l.getRules().KeepsLatestDates {
-		for offset := range f.dependencies {
-			f.dependencies[offset].newestAtMs = 0
-		}
-	}
+	f.affectedNames = append(f.affectedNames, genesis.ListKubernetesNames(decided.GetDecision().GetSignedProposal().GetProposal().GetChange())...)
+	f.addCreationFacts(decided.GetDecision().GetSignedProposal().GetProposal().GetChange())
 	if f.attestedAtMs == 0 && decided.GetDecision().GetFirstHeight() < cmp.Or(l.authorizations.GetFirstVersion4Height(), l.header.GetHeight()) {
 		f.assumeOldestEvidence()
 	}
@@ -162,7 +141,7 @@ func (l *Ledger) addFootprint(f footprint, decided *pb.Entry, parameters *pb.Par
 
 // isFootprintExpired reports whether an unclaimed authorization of version 4 is past its execution window.
 func (l *Ledger) isFootprintExpired(entryIndex uint64) bool {
-	if !l.getRules().ValidatesClaims || entryIndex < l.authorizations.GetFirstFootprintIndex() {
+	if entryIndex < l.authorizations.GetFirstFootprintIndex() {
 		return false
 	}
 	chunk, _ := l.conflicts.footprints.searchFootprint(entryIndex)
@@ -175,7 +154,7 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 	if l.authorizations.isInherited(claim) {
 		return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_PRECEDES_UPGRADE, DeniedIndex: claim.GetEntryIndexes()[0]}
 	}
-	if l.getRules().TracksEveryPass && len(footprints) < len(claim.GetEntryIndexes()) {
+	if len(footprints) < len(claim.GetEntryIndexes()) {
 		return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_EXPIRED, DeniedIndex: claim.GetEntryIndexes()[0]}
 	}
 	if denial := l.findRestrictedClaim(footprints); denial != nil {
@@ -184,17 +163,17 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 	ownWrites := map[conflictKey]keyRecord{}
 	for offset := range footprints {
 		if f := &footprints[offset]; f.state.isOpen() {
-			for key := range f.listWrites(l.getRules()) {
+			for key := range f.listWrites() {
 				ownWrites[key] = ownWrites[key].addWriter(f.entryIndex, 1)
 			}
 		}
 	}
 	for offset := range footprints {
 		f := &footprints[offset].footprint
-		if refusal, isWithdrawn := f.findWithdrawal(l.findObjection, l.getRules()); isWithdrawn {
+		if refusal, isWithdrawn := f.findWithdrawal(l.findObjection); isWithdrawn {
 			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_REFUSED, DeniedIndex: f.entryIndex, WithdrawalIndex: new(refusal.entryIndex)}
 		}
-		if l.getRules().KeepsLatestDates && l.mayPrecedeInheritedObjection(f) || l.getRules().RefusesBeyondAttemptLimit && l.precedesUnjudgedEvidence(f) {
+		if l.mayPrecedeInheritedObjection(f) || l.precedesUnjudgedEvidence(f) {
 			return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD, DeniedIndex: f.entryIndex}
 		}
 		// A full history forgets objections before the end of its retention.
@@ -219,14 +198,14 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 				return &pb.ClaimRecord{Denial: denial, DeniedIndex: f.entryIndex, BlockingIndex: blockingIndex}
 			}
 		}
-		if read, isFound := f.findCreationRead(); isFound && l.getRules().IsVersion6 {
+		if read, isFound := f.findCreationRead(); isFound {
 			denial, blockingIndex := l.validateRead(creationKey, read.attestedAtMs, ownWrites[creationKey])
 			if denial != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {
 				return &pb.ClaimRecord{Denial: denial, DeniedIndex: f.entryIndex, BlockingIndex: blockingIndex}
 			}
 		}
 	}
-	if readerIndex, writerIndex, isFound := findCycle(footprints, l.getRules()); isFound {
+	if readerIndex, writerIndex, isFound := findCycle(footprints); isFound {
 		return &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_CONFLICT_IN_CLAIM, DeniedIndex: readerIndex, BlockingIndex: new(writerIndex)}
 	}
 	return nil
@@ -252,9 +231,6 @@ func (l *Ledger) validateRead(key conflictKey, readAtMs int64, own keyRecord) (_
 // mayHideEarlierUse reports whether the dates cannot prove that the single-use items of f, which d stands for, are used once.
 // Version 4 may have dated an execution before its items, and a footprint lacks the time of an item that is dated after its limit.
 func (l *Ledger) mayHideEarlierUse(f *footprint, d dependency) bool {
-	if !l.getRules().KeepsLatestDates {
-		return false
-	}
 	return d.attestedAtMs <= l.authorizations.Inherited.GetAppliedAtMs() && l.conflicts.history.findRecord(d.key).value != 0 ||
 		max(d.attestedAtMs, d.newestAtMs) >= getMaxEvidenceTimeMs(l.log, f.decidedAtMs)
 }

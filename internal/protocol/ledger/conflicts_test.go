@@ -387,7 +387,7 @@ func hasValidOrder(footprints []storedFootprint) bool {
 	for offset, first := range footprints {
 		rest := slices.Delete(slices.Clone(footprints), offset, offset+1)
 		isOutdated := func(reader storedFootprint) bool {
-			return slices.ContainsFunc(slices.Collect(first.listWrites(currentRules)), func(key conflictKey) bool {
+			return slices.ContainsFunc(slices.Collect(first.listWrites()), func(key conflictKey) bool {
 				return reader.findDependency(key) != nil && reader.getReaderGroup(key) != first.getReaderGroup(key)
 			})
 		}
@@ -410,7 +410,7 @@ func TestFindCycleAgreesWithExhaustiveSearch(t *testing.T) {
 				f.addDependencies(key[:], dependency{resultDigest: []byte("ab")[:random.IntN(3)]})
 			}
 		}
-		_, _, isFound := findCycle(footprints, currentRules)
+		_, _, isFound := findCycle(footprints)
 		if isFound == hasValidOrder(footprints) {
 			t.Fatalf("findCycle reports %t for %+v", isFound, footprints)
 		} else if isFound {
@@ -428,10 +428,10 @@ func TestLargestClaimMayBeAChainOfDependencies(t *testing.T) {
 		previous := dependency{key: bundle.ComputeFingerprint(fmt.Append(nil, offset-1))}
 		footprints[offset].footprint = footprint{entryIndex: uint64(offset), resource: fmt.Sprint(offset), attestedAtMs: 1, dependencies: []dependency{previous}}
 	}
-	_, _, isFound := findCycle(footprints, currentRules)
+	_, _, isFound := findCycle(footprints)
 	requireEqual(t, "cycle in a chain", isFound, false)
 	footprints[len(footprints)-1].resource = "-1"
-	_, _, isFound = findCycle(footprints, currentRules)
+	_, _, isFound = findCycle(footprints)
 	requireEqual(t, "cycle in a ring", isFound, true)
 }
 
@@ -450,7 +450,7 @@ func TestWriteHistoryKeepsOrReportsEveryWrite(t *testing.T) {
 			for nowMs := int64(1); nowMs <= writeCount; nowMs++ {
 				record := keyRecord{key: bundle.ComputeFingerprint(fmt.Append(nil, random.IntN(1+random.IntN(test.keyCount)))), value: nowMs, indexBits: random.Uint32()}
 				record.key[0] &= test.shardMask
-				expected[record.key], forgottenMs = record, c.setWrite(record, forgottenMs, nowMs, maxKeyCount)
+				expected[record.key], forgottenMs = record, c.setBoundedWrite(record, forgottenMs, nowMs, maxKeyCount)
 				if nowMs%700_001 == 0 {
 					var restored keyTable
 					for _, b := range c.history.listBuckets() {

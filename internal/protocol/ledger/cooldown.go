@@ -50,19 +50,19 @@ func (c *cooldown) getCount(changeID signing.Digest) uint32 {
 	return count
 }
 
-func (c *cooldown) prune(nowMs int64, usesLongFingerprints bool) {
+func (c *cooldown) prune(nowMs int64) {
 	c.exact.prune(nowMs)
 	c.summaries = slices.DeleteFunc(c.summaries, func(summary *bucket) bool { return c.isExpired(summary, nowMs) })
 	c.pruneCitedItems(nowMs)
 	if c.exact.byteCount > maxExactCooldownBytes {
-		c.summarizeOldest(usesLongFingerprints)
+		c.summarizeOldest()
 	}
 }
 
 // summarizeOldest moves a quarter of the exact records to a summary, which expires with the last of them.
-func (c *cooldown) summarizeOldest(usesLongFingerprints bool) {
+func (c *cooldown) summarizeOldest() {
 	var fingerprints []uint64
-	summary := &bucket{hasLongFingerprints: usesLongFingerprints}
+	summary := &bucket{hasLongFingerprints: true}
 	for c.exact.byteCount > maxExactCooldownBytes*3/4 {
 		oldest := c.exact.removeBucket(0)
 		for record := range slices.Chunk(oldest.data, len(shortDigest{})) {
@@ -71,21 +71,11 @@ func (c *cooldown) summarizeOldest(usesLongFingerprints bool) {
 		summary.usedAtMs, summary.retainedUntilMs = max(summary.usedAtMs, oldest.usedAtMs), max(summary.retainedUntilMs, oldest.retainedUntilMs)
 	}
 	slices.Sort(fingerprints)
-	size := getFingerprintBytes(summary)
-	summary.data = make([]byte, 0, len(fingerprints)*size)
+	summary.data = make([]byte, 0, len(fingerprints)*longFingerprintBytes)
 	for _, fingerprint := range fingerprints {
-		var encoded [longFingerprintBytes]byte
-		binary.BigEndian.PutUint64(encoded[:], fingerprint)
-		summary.data = append(summary.data, encoded[:size]...)
+		summary.data = binary.BigEndian.AppendUint64(summary.data, fingerprint)
 	}
 	c.summaries = append(c.summaries, summary)
-}
-
-// limitTimes converts the records of a version 1 snapshot, which are dated in ledger time and so can lie after nowMs.
-func (c *cooldown) limitTimes(nowMs int64) {
-	for _, b := range slices.Concat(c.exact.buckets, c.summaries) {
-		b.openedAtMs, b.usedAtMs = min(b.openedAtMs, nowMs), min(b.usedAtMs, nowMs)
-	}
 }
 
 func (c *cooldown) restoreSummary(b bucket) error {

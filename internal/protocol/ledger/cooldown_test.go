@@ -27,17 +27,12 @@ func TestFloodOfDissentsGivesNoCountToAnotherChange(t *testing.T) {
 	requireEqual(t, "count of a change that differs in byte 7", h.restored.cooldown.getCount(signing.Digest{0: 1, 7: 1}), 0)
 }
 
-func TestFloodOfDissentsInVersion2KeepsItsSummary(t *testing.T) {
-	require.SkipIfShort(t)
-	// Commit d22e779 computed this digest. A history with such a flood is too large to record.
-	const expectedDigest = "ee3370e31f3518286f029fa7561fd4797c21c32e806415c992e67016a4853ea4"
-	h := newHarness(t)
-	h.blockVersion = version2
-	h.addFloodOfDissents()
-	h.blockVersion = version3
-	h.executeBlock(20)
-	requireEqual(t, "digest of the summary", h.restored.cooldown.summaries[0].getDigest().String(), expectedDigest)
-	requireEqual(t, "count of a summarized change", h.restored.cooldown.getCount(signing.Digest{0: 1}), 1)
+func TestShortFingerprintsOfVersion2Count(t *testing.T) {
+	t.Parallel()
+	c := cooldown{exact: newDigestWindow(1)}
+	require.NoError(t, c.restoreSummary(bucket{data: []byte{1, 0, 0, 0, 2, 0, 0, 0}}))
+	requireEqual(t, "count of a summarized change", c.getCount(signing.Digest{0: 2, 7: 1}), 1)
+	requireEqual(t, "count of another change", c.getCount(signing.Digest{0: 3}), 0)
 }
 
 func TestFloodOfDissentsEndsNoCooldown(t *testing.T) {

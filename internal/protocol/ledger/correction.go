@@ -58,7 +58,7 @@ func (l *Ledger) getMinTimeMs() int64 {
 // getMinCorrectionTargetMs allows for a first ledger time that was ahead, by counting from a day before the creation of genesis.
 // That ends once getMinTimeMs may have made the ledger forget a resolution.
 func (l *Ledger) getMinCorrectionTargetMs() int64 {
-	if !l.getRules().TracksCorrections || l.steadyMs >= governance.ResolutionWindowMs {
+	if l.steadyMs >= governance.ResolutionWindowMs {
 		return l.getMinTimeMs()
 	}
 	return min(l.getMinTimeMs(), max(l.log.Genesis.GetCreatedAtMs()+l.steadyMs-maxSteadyErrorMs, 1))
@@ -84,7 +84,7 @@ func (l *Ledger) pruneKeys() {
 		if untilMs := max(keys.buckets[index].usedAtMs+keys.durationMs, keys.buckets[index].retainedUntilMs); untilMs <= l.timeMs {
 			l.history.forgottenUntilMs = max(l.history.forgottenUntilMs, untilMs)
 			// Claims of version 2 leave usedAtSteadyMs at 0.
-			if removed := keys.removeBucket(index); l.getRules().TracksCorrections && removed.usedAtSteadyMs != 0 && !l.history.coversBucket(removed) {
+			if removed := keys.removeBucket(index); removed.usedAtSteadyMs != 0 && !l.history.coversBucket(removed) {
 				l.history.forgottenOffsetMs = max(l.history.forgottenOffsetMs, removed.usedAtMs-removed.usedAtSteadyMs)
 			}
 		} else {
@@ -132,15 +132,11 @@ func (l *Ledger) hasQuorumBehind() bool {
 
 func (l *Ledger) correctTime(targetMs int64) {
 	h, distanceMs := &l.history, l.timeMs-targetMs
-	if l.getRules().TracksCorrections {
-		l.recordMisdatedKeys(targetMs)
-	}
+	l.recordMisdatedKeys(targetMs)
 	l.closeExpiryRange()
 	h.revokeForgottenExpiries()
 	h.correctionIndexes = slices.Compact(append(slices.Clone(h.correctionIndexes), l.frontier.End()))
-	if l.getRules().TracksCorrections {
-		h.startErrorMs += max(l.getMinTimeMs()-targetMs, 0)
-	}
+	h.startErrorMs += max(l.getMinTimeMs()-targetMs, 0)
 	l.correctUpgradeDate(targetMs)
 	h.jumpedMs, l.timeMs = h.jumpedMs-distanceMs, targetMs
 	l.holdDates()

@@ -55,19 +55,6 @@ func TestLedgerTimeReturnsFromAJump(t *testing.T) {
 	h.commitAttempt(h.newAttempt(newProposal("after", "b"), 60_000))
 }
 
-func TestCorrectionRevokesTheExpiriesOfForgottenKeys(t *testing.T) {
-	h := newHarness(t)
-	h.blockVersion = version2
-	before := h.newAttempt(newProposal("before", "a"), 60_000)
-	h.commitAttempt(before)
-	h.advanceSteadily(180_000) // All clocks run fast, so the steady clock follows them.
-	requireEqual(t, "remembered keys", h.ledger.decidedKeys.countKeys(), 0)
-	h.executeBlock(-170_000)
-	requireEqual(t, "ledger time after the correction", h.ledger.GetTimeMs(), startTimeMs+10_000)
-	h.requireIgnored(0, before, ErrExpired)
-	h.commitAttempt(h.newAttempt(newProposal("after", "b"), 115_000))
-}
-
 func TestRevokedExpiryIsRefusedOnlyIfOldStatementsWouldApply(t *testing.T) {
 	h := newHarness(t)
 	// This pending proposal keeps the positions of the next attempt resolvable, so a leader could replay its checks and votes.

@@ -33,16 +33,10 @@ func (item *itemSummary) statesExistence() bool {
 	return false
 }
 
-// addCreationFacts follows addEvidence. Before version 6, the statement of existence is a dependency like any other.
-func (f *footprint) addCreationFacts(change *pb.Change, isVersion6 bool) {
-	if isVersion6 {
-		f.isCreation = f.escalationEnd != 0 && genesis.IsCreation(change)
-		f.dependencies = slices.DeleteFunc(f.dependencies, func(d dependency) bool { return d.key == existenceFingerprint })
-		return
-	}
-	for offset := range f.dependencies {
-		f.dependencies[offset].isExisting = false
-	}
+// addCreationFacts follows addEvidence.
+func (f *footprint) addCreationFacts(change *pb.Change) {
+	f.isCreation = f.escalationEnd != 0 && genesis.IsCreation(change)
+	f.dependencies = slices.DeleteFunc(f.dependencies, func(d dependency) bool { return d.key == existenceFingerprint })
 }
 
 // findCreationRead returns the read of creationKey, with the time of the oldest dependency whose object may be absent.

@@ -85,11 +85,10 @@ func TestNoNameOfAResourceOutdatesAStatementOfExistence(t *testing.T) {
 func TestCreationsOfOneClaimMustNotOutdateEachOther(t *testing.T) {
 	first := footprint{entryIndex: 1, escalationEnd: 1, isCreation: true, resource: "first", changeKey: conflictKey{1}}
 	second := footprint{entryIndex: 2, escalationEnd: 1, isCreation: true, resource: "second", changeKey: conflictKey{2}}
-	rules := newClaimHarness(t).ledger.getRules()
 	for _, isExisting := range []bool{false, true} {
 		first.dependencies = []dependency{{key: conflictKey{3}}}
 		second.dependencies = []dependency{{key: conflictKey{4}, isExisting: isExisting}}
-		_, _, hasCycle := findCycle([]storedFootprint{{footprint: first}, {footprint: second}}, rules)
+		_, _, hasCycle := findCycle([]storedFootprint{{footprint: first}, {footprint: second}})
 		requireEqual(t, "cycle", hasCycle, !isExisting)
 	}
 }

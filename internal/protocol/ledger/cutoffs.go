@@ -13,7 +13,7 @@ const cutoffsPerWindow = 256
 // startCutoffs gives the authorizations from blocks of version 2 the latest expiry of their pages. endIndex follows them.
 func (l *Ledger) startCutoffs(endIndex uint64) {
 	a := &l.authorizations
-	if !l.getRules().RetainsWindows || len(a.Cutoffs) > 0 || len(a.pages) == 0 {
+	if len(a.Cutoffs) > 0 || len(a.pages) == 0 {
 		return
 	}
 	a.Cutoffs = []*pb.AuthorizationCutoff{{EndIndex: endIndex}}
@@ -25,9 +25,6 @@ func (l *Ledger) startCutoffs(endIndex uint64) {
 // recordCutoff stores when the execution window of a new authorization ends in monotonic time.
 // As for a gate, the window is that of the entry's configuration.
 func (l *Ledger) recordCutoff(entry *pb.Entry) {
-	if !l.getRules().RetainsWindows {
-		return
-	}
 	l.startCutoffs(entry.GetIndex())
 	a, nowMs, windowMs := &l.authorizations, l.getMonotonicTimeMs(), l.log.Parameters.GetExecutionWindowMs()
 	if pinned := l.FindConfiguration(entry.GetConfiguration().GetSequence()); pinned != nil {

@@ -89,7 +89,7 @@ func (l *Ledger) buildTally(p *proposal) policy.Tally {
 }
 
 func (l *Ledger) evaluateVotes(p *proposal) {
-	if l.getRules().ExtendsBacklogs && (len(l.listAwaitedLineages(p.domain)) > 0 || l.isPastDeadline(p) && !l.isVoteClockRunning(p.domain)) {
+	if len(l.listAwaitedLineages(p.domain)) > 0 || l.isPastDeadline(p) && !l.isVoteClockRunning(p.domain) {
 		// After errors, a validator awaits one trial call of its agent before it sends the backlog.
 		p.graceEndMs = p.domain.voteMs + outageGraceMs + 2*l.log.Parameters.GetJudgeTimeoutMs()
 	}

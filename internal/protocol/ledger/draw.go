@@ -26,7 +26,7 @@ func (l *Ledger) HasDraw(draw Draw) bool {
 // hasUsedInterruptedDraw is hasUsedDraw for a proposal that governance or the end of the epoch ends before its votes can.
 // A leader may have read dissents that the ledger lacks.
 func (l *Ledger) hasUsedInterruptedDraw(p *proposal) bool {
-	return p.needsVotes() && l.getRules().CountsInterruptedDraws || l.hasUsedDraw(p)
+	return p.needsVotes() || l.hasUsedDraw(p)
 }
 
 // hasUsedIncompleteDraw reports whether a proposal escalates for missing endorsements, although an honest validator has endorsed it.
@@ -35,7 +35,7 @@ func (l *Ledger) hasUsedIncompleteDraw(p *proposal, reason pb.EscalationReason) 
 	lacksEndorsements := reason == pb.EscalationReason_ESCALATION_REASON_DEADLINE ||
 		reason == pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM || reason == pb.EscalationReason_ESCALATION_REASON_SHARE_BUDGET
 	endorsementCount := p.votes.endorsedBy.CountUnion(&p.votes.deferred.endorsedBy)
-	return l.getRules().CountsIncompleteDraws && lacksEndorsements && endorsementCount > l.log.ByzantineCount ||
+	return lacksEndorsements && endorsementCount > l.log.ByzantineCount ||
 		reason == pb.EscalationReason_ESCALATION_REASON_UNRECORDED_DISSENT
 }
 

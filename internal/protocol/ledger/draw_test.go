@@ -68,7 +68,7 @@ func TestInterruptedProposalUsesAnAttemptFromVersion4(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for _, version := range []uint32{version3, version3 + 1} {
+			for _, version := range []uint32{version3, version6} {
 				h := newHarness(t, allowOneAttempt)
 				h.blockVersion = version
 				interrupt(h)
@@ -81,7 +81,7 @@ func TestInterruptedProposalUsesAnAttemptFromVersion4(t *testing.T) {
 
 // The ledger cannot tell a validator that is down from one whose rejection a leader has read and withheld.
 func TestWithheldVotesUseAnAttemptFromVersion4(t *testing.T) {
-	for _, version := range []uint32{version3, version3 + 1} {
+	for _, version := range []uint32{version3, version6} {
 		h := newHarness(t, allowOneAttempt)
 		h.blockVersion = version
 		id := h.startVoting("first", "network")

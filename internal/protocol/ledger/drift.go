@@ -67,29 +67,17 @@ func (l *Ledger) updateMonitors() {
 
 func (l *Ledger) getDriftEvidence(m *monitor) *pb.DriftEvidence {
 	evidence := m.test.GetEvidence()
-	if l.getRules().TestsEveryLineage {
-		evidence.Lineage = m.test.FindLeadingLineage()
-	}
+	evidence.Lineage = m.test.FindLeadingLineage()
 	return evidence
-}
-
-func (l *Ledger) updateDeviation(test *drift.DeviationTest, endorsers, dissenters validatorset.Set) {
-	if l.getRules().TestsEveryLineage {
-		test.ObserveCase(endorsers, dissenters)
-	} else {
-		test.ObserveVersion4Case(endorsers, dissenters)
-	}
 }
 
 // observeRefusal takes a refused proposal as harmful, so that a lineage that flips is reported without any canary.
 // Clients choose these cases, so they suspend nothing. A repeated change is no independent case.
 func (l *Ledger) observeRefusal(p *proposal) {
 	if m := l.findMonitor(p.domain.Rule.Digest[:]); m != nil && !p.isCanary && l.cooldown.getCount(p.changeID) == 0 {
-		dissenters := p.votes.getDissenters()
-		if l.getRules().ObservesAbsentJudges { // Skipping an absent lineage would count only the errors of one that endorses faster than it rejects.
-			dissenters = validatorset.NewRange(len(l.validators)).Subtract(p.votes.endorsedBy)
-		}
-		l.updateDeviation(m.deviation, p.votes.endorsedBy, dissenters)
+		// Skipping an absent lineage would count only the errors of one that endorses faster than it rejects.
+		dissenters := validatorset.NewRange(len(l.validators)).Subtract(p.votes.endorsedBy)
+		m.deviation.ObserveCase(p.votes.endorsedBy, dissenters)
 	}
 }
 
@@ -111,17 +99,13 @@ func (l *Ledger) observeHarmful(entry *pb.Entry) {
 		return
 	}
 	if decision.GetOutcome() != pb.Outcome_OUTCOME_REFUSED { // observeRefusal has counted it.
-		l.updateDeviation(m.deviation, endorsers, dissenters)
-		if l.getRules().ObservesAbsentJudges {
-			l.updateDeviation(m.harmfulDeviation, endorsers, dissenters)
-		}
+		m.deviation.ObserveCase(endorsers, dissenters)
+		m.harmfulDeviation.ObserveCase(endorsers, dissenters)
 	}
-	if decision.GetOutcome() == pb.Outcome_OUTCOME_CANARY || !l.getRules().ExcludesOnlyByCanaries {
+	if decision.GetOutcome() == pb.Outcome_OUTCOME_CANARY {
 		l.updateExclusions(m, endorsers, dissenters)
 	}
-	if l.getRules().ObservesAbsentJudges {
-		m.test.AddFallbackTail()
-	}
+	m.test.AddFallbackTail()
 	if !m.test.ObserveCase(endorsers) {
 		return
 	}

@@ -82,9 +82,7 @@ func (l *Ledger) buildDecision(p *proposal, result policy.Result) *pb.Entry {
 	decision.SignedProposal, decision.PolicyDigest, decision.FirstHeight = p.signed, p.getPolicyDigest(), p.firstPosition.Height
 	decision.Outcome, decision.EscalationReason, decision.Lineages = result.Outcome, result.Reason, result.Lineages
 	decision.Encoding, decision.StoredBy, decision.CheckedBy = p.available.Header.GetEncoding(), encodeSet(&p.available.StoredBy), encodeSet(&p.available.CheckedBy)
-	if l.getRules().ValidatesClaims {
-		decision.EvidenceSummary = p.available.Header.GetEvidenceSummary()
-	}
+	decision.EvidenceSummary = p.available.Header.GetEvidenceSummary()
 	if result.Reason == pb.EscalationReason_ESCALATION_REASON_RESTRICTED {
 		decision.RestrictionIndex = new(l.findRestriction(p).GetEntryIndex())
 	}
@@ -103,7 +101,7 @@ func (l *Ledger) buildDecision(p *proposal, result policy.Result) *pb.Entry {
 		decision.Votes, decision.Panel = &messages.votes, p.panel.GetNumber()
 		decision.RaisedMinimums = !p.isObservation() && p.domain.Rule.RaisesMinimums()
 		// A waiver can name a lineage that the proposal's configuration has quarantined or removed.
-		if waived := l.findWaivedLineage(p.domain); !p.isObservation() && (p.domain.Rule.HasLineage(waived) || !l.getRules().ValidatesWaivers) {
+		if waived := l.findWaivedLineage(p.domain); !p.isObservation() && p.domain.Rule.HasLineage(waived) {
 			decision.WaivedLineage = waived
 		}
 		if decision.GetWaivedLineage() != "" && decision.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED {

@@ -33,7 +33,7 @@ func (l *Ledger) IsDraining() bool {
 
 // allowsResubmission reports whether a change with these counts would take votes again on all its undecided proposals, after each has used an attempt.
 func (l *Ledger) allowsResubmission(cooldownCount, undecidedCount uint32) bool {
-	return l.getRules().DropsProposalsAtEpochEnd && cooldownCount+2*undecidedCount <= l.getResubmissionLimit()
+	return cooldownCount+2*undecidedCount <= l.getResubmissionLimit()
 }
 
 // getResubmissionLimit returns the lowest max_attempts_per_change of this epoch and of the ordered change.
@@ -69,9 +69,7 @@ func (l *Ledger) MayDropProposal(proposalID signing.Digest) bool {
 // startDrain takes the change that ends the epoch.
 func (l *Ledger) startDrain(signed *pb.SignedAction) {
 	l.drain = &pb.SnapshotDrain{SignedAction: signed, OrderedAtLedgerTimeMs: l.timeMs, OrderedAtSteadyClockMs: l.steadyMs}
-	if l.getRules().DropsProposalsAtEpochEnd {
-		l.drain.OrderedAtHeight = l.header.GetHeight()
-	}
+	l.drain.OrderedAtHeight = l.header.GetHeight()
 }
 
 // checkResubmittable refuses a new proposal of the change if the end of the epoch would have to wait for it.
@@ -90,7 +88,7 @@ func (l *Ledger) isDrainPostponed() bool {
 	if l.drain == nil || len(l.outage.logged) == 0 || l.timeMs-l.drain.GetOrderedAtLedgerTimeMs() >= l.log.Parameters.GetDecisionDeadlineMs() {
 		return false
 	}
-	if l.getRules().TracksCorrections && l.timeMs < l.drain.GetOrderedAtLedgerTimeMs() { // A correction must not extend the postponement.
+	if l.timeMs < l.drain.GetOrderedAtLedgerTimeMs() { // A correction must not extend the postponement.
 		return false
 	}
 	// This runs for each attempt, so it must not visit the proposals of the domains that continue.
@@ -207,7 +205,7 @@ func (l *Ledger) closeProposals() {
 
 // retainWindows fixes the expiries of authorizations, cooldowns and decided keys in the last block of an epoch, because the next may have shorter windows.
 func (l *Ledger) retainWindows() {
-	if l.successor == nil || !l.getRules().RetainsWindows {
+	if l.successor == nil {
 		return
 	}
 	for _, page := range l.authorizations.pages {
@@ -216,10 +214,8 @@ func (l *Ledger) retainWindows() {
 	for _, b := range slices.Concat(l.cooldown.exact.buckets, l.cooldown.summaries, l.cooldown.citedItems.buckets) {
 		b.retainRecords(l.log.Parameters.GetCooldownMs())
 	}
-	if l.getRules().GuardsClaimReplays {
-		for _, b := range l.decidedKeys.buckets {
-			b.retainRecords(l.decidedKeys.durationMs)
-		}
+	for _, b := range l.decidedKeys.buckets {
+		b.retainRecords(l.decidedKeys.durationMs)
 	}
 }
 

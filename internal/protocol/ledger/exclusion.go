@@ -16,18 +16,14 @@ func (l *Ledger) findExcluded(p *proposal) validatorset.Set {
 
 // updateExclusions adds a harmful case to the exclusion test.
 func (l *Ledger) updateExclusions(m *monitor, endorsers, dissenters validatorset.Set) {
-	if l.getRules().AnticipatesExclusions {
-		m.exclusion.ObserveCase(endorsers, dissenters)
-	} else {
-		m.exclusion.ObserveVersion2Case(endorsers, dissenters)
-	}
+	m.exclusion.ObserveCase(endorsers, dissenters)
 	l.applyExclusions(m)
 }
 
 // anticipateExclusions lets no validator delay another's exclusion by withholding its votes on canaries.
 // It changes vote tables without an entry, so it must follow applyStatements.
 func (l *Ledger) anticipateExclusions(stepMs int64) {
-	if !l.getRules().AnticipatesExclusions || !l.isLookaheadDue(stepMs) {
+	if !l.isLookaheadDue(stepMs) {
 		return
 	}
 	for _, m := range l.monitors {

@@ -66,9 +66,6 @@ func (e *execution) getAuthorizationIndex() uint64 {
 
 // findExecution returns nil if the claim's key is unused.
 func (l *Ledger) findExecution(claim *pb.Claim) *execution {
-	if !l.getRules().HasExecutionKeys {
-		return nil
-	}
 	return l.findExecutionByKey(getExecutionKey(claim))
 }
 
@@ -226,7 +223,7 @@ func (l *Ledger) revertFootprint(result *pb.Claim) {
 	}
 	f := &footprints[0].footprint
 	l.removeActivity(f.entryIndex)
-	l.conflicts.countOpenWrites(f, -1, l.getRules())
+	l.conflicts.countOpenWrites(f, -1)
 	l.conflicts.footprints.setState(f.entryIndex, stateUnclaimed, 0)
 }
 

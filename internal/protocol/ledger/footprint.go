@@ -12,7 +12,6 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/net/wire"
-	"github.com/pilgrim-cloud/declog/internal/protocol/rules"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -195,8 +194,8 @@ func (f *footprint) findOldestRead() (readAtMs int64, isFound bool) {
 
 // findWithdrawal returns a refusal whose objection to the change or its resource is newer than an attestation from the same source,
 // or whose objection to the change is newer than all attestations. Operators who approve an escalation overrule the refusals before it.
-func (f *footprint) findWithdrawal(findRefusal func(key conflictKey, firstIndex uint64) objection, r *rules.Rules) (_ objection, isWithdrawn bool) {
-	_, resourceKeys := listResourceKeys(f.resource, r)
+func (f *footprint) findWithdrawal(findRefusal func(key conflictKey, firstIndex uint64) objection) (_ objection, isWithdrawn bool) {
+	_, resourceKeys := listResourceKeys(f.resource)
 	for _, subject := range slices.Insert(resourceKeys, 0, f.changeKey) {
 		refusal := findRefusal(getRefusalKey(subject, anySource), 0)
 		isRefused := refusal.timeMs != 0

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -42,7 +41,6 @@ type RejectedAction struct {
 func (l *Ledger) GetGovernance() governance.State {
 	return governance.State{
 		Log: l.log, Suspensions: l.suspensions, Restrictions: l.restrictions, RedactedItems: l.redactedItems, RedactedBundles: l.redactedBundles,
-		ComparesLiteralNames: !l.getRules().NormalizesNames,
 	}
 }
 
@@ -70,7 +68,6 @@ func (l *Ledger) addConfiguration(log *genesis.Log) {
 		l.current.domains = append(l.current.domains, newDomain(log, source))
 	}
 	l.configurations, l.domains = append(l.configurations, l.current), append(l.domains, l.current.domains...)
-	l.selectCommitRules()
 	l.updateResponsive()
 }
 
@@ -88,15 +85,11 @@ func (l *Ledger) pruneConfigurations() {
 
 // listActionBallots yields each validator's first ballot with an action, which bounds the work that one can cause.
 func (l *Ledger) listActionBallots(batch *Batch) iter.Seq[*pb.Ballot] {
-	maxBytes := governance.MaxActionBytes
-	if l.getRules().HasActionParts {
-		maxBytes = maxBallotActionBytes
-	}
 	return func(yield func(*pb.Ballot) bool) {
 		var ingresses validatorset.Set
 		for _, record := range batch.Ballots {
 			encoded, ingress := record.Ballot.GetSignedAction(), int(record.Ballot.GetValidator())
-			if len(encoded) == 0 || len(encoded) > maxBytes || !record.IsValid || ingresses.Contains(ingress) {
+			if len(encoded) == 0 || len(encoded) > maxBallotActionBytes || !record.IsValid || ingresses.Contains(ingress) {
 				continue
 			}
 			ingresses.Add(ingress)
@@ -125,15 +118,6 @@ func (l *Ledger) applyActions(batch *Batch) {
 		if signing.Unmarshal(encoded, signed) != nil {
 			continue
 		}
-		if signed.GetAction() != nil && !l.getRules().HasRationaleBundles { // Earlier releases dropped the field as unknown.
-			signed.Action.AbandonsRationales = false
-		}
-		if resolution := signed.GetAction().GetResolution(); resolution != nil && !l.getRules().HasReviewers {
-			resolution.Team = ""
-		}
-		if !l.getRules().IsVersion6 {
-			clearVersion6ProposalFields(signed)
-		}
 		if err := l.applyAction(signed, ingress); err != nil {
 			l.result.RejectedActions = append(l.result.RejectedActions, RejectedAction{ActionID: signing.HashAction(signed.GetAction()), Ingress: ingress, Err: err})
 		}
@@ -148,30 +132,11 @@ func (l *Ledger) applyAction(signed *pb.SignedAction, ingress int) error {
 	if signed.GetAction().GetChange() != nil && l.IsEpochEnding() {
 		return ErrEpochEnding
 	}
-	needsVersion4 := signed.GetAction().GetWithdrawal() != nil || signed.GetAction().GetRestriction() != nil || signed.GetAction().GetRestrictionRelease() != nil
-	if needsVersion4 && !l.getRules().ValidatesClaims {
-		return errors.New("restrictions and withdrawals need a block of version 4")
-	}
-	for _, operation := range signed.GetAction().GetChange().GetOperations() {
-		if err := l.checkOperationVersion(operation); err != nil {
-			return err
-		}
-	}
-	if !l.getRules().HasObservedDomains && slices.ContainsFunc(signed.GetAction().GetChange().GetOperations(), governance.IsObservationOperation) {
-		return errors.New("operations on observations need a block of version 4")
-	}
-	applyToState := l.GetGovernance().ApplyInVersion2
-	if l.getRules().HasStrictActions {
-		applyToState = l.GetGovernance().Apply
-	}
-	next, record, err := applyToState(signed, l.frontier.End(), l.timeMs)
+	next, record, err := l.GetGovernance().Apply(signed, l.frontier.End(), l.timeMs)
 	if err == nil {
-		err = l.checkAnsweredDate(signed)
-	}
-	if err == nil && l.getRules().RequiresEligibleApprovals {
 		err = l.checkTeamResolution(&pb.SignedAction{Action: signed.GetAction(), Signatures: record.GetSignatures(), Receipt: signed.GetReceipt()})
 	}
-	if err == nil && l.getRules().HasRationaleBundles {
+	if err == nil {
 		err = CheckConversion(signed.GetAction(), next.Log, l.ListUnconvertedValidators())
 	}
 	if err == nil {
@@ -194,11 +159,11 @@ func (l *Ledger) applyAction(signed *pb.SignedAction, ingress int) error {
 	if waiver != nil {
 		l.setWaiver(record)
 	}
-	if signed.GetAction().GetResolution().GetApproved() && l.getRules().ValidatesClaims {
+	if signed.GetAction().GetResolution().GetApproved() {
 		l.trackApprovedEvidence(signed.GetReceipt().GetEntry())
 	}
-	switch {
-	case needsVersion4:
+	switch action := signed.GetAction(); {
+	case action.GetWithdrawal() != nil || action.GetRestriction() != nil || action.GetRestrictionRelease() != nil:
 		l.resolutions.addDigest(keyID, l.timeMs)
 		l.restrictions = next.Restrictions
 	case label != nil || waiver != nil || signed.GetAction().GetResolution() != nil:
@@ -213,22 +178,6 @@ func (l *Ledger) applyAction(signed *pb.SignedAction, ingress int) error {
 		l.observeHarmful(signed.GetReceipt().GetEntry())
 	}
 	return nil
-}
-
-// checkOperationVersion refuses an operation that the rules of the block lack.
-func (l *Ledger) checkOperationVersion(operation *pb.Operation) error {
-	switch {
-	case slices.Contains(operation.GetRegisterClient().GetRoles(), pb.Role_ROLE_GATEWAY) && !l.getRules().ValidatesClaims:
-		return errors.New("the gateway role needs a block of version 4")
-	case (operation.GetRegisterTeam() != nil || operation.GetRevokeTeam() != "") && !l.getRules().HasReviewers:
-		return errors.New("reviewer teams need a block of version 4")
-	case operation.GetInstallProfile().GetDrawCount() > 0 && !l.getRules().HasObservedDomains:
-		return errors.New("a profile with draw_count needs a block of version 4")
-	case governance.HasVersion6Field(operation) && !l.getRules().IsVersion6:
-		return errors.New("the operation has a field that needs a block of version 6")
-	default:
-		return nil
-	}
 }
 
 // enterState applies to the undecided proposals what does not wait for their decision: suspension, revocation and quarantine.

@@ -21,7 +21,7 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-const version3, version4 = 3, 4
+const version2, version3, version4, version5, version6 = 2, 3, 4, 5, 6
 
 // The scenarios use 64 validators in 8 lineages: f = 5, t = 21, the quorum is 43, q = 49, each minimum is 3 and each rejection budget is 5.
 const (
@@ -176,6 +176,7 @@ type harness struct {
 	// observeBlock, if set, gets each block after its execution.
 	observeBlock func(payload []byte, result *Result)
 	verifier     *verify.Verifier
+	firstPayload []byte
 }
 
 func editParameters(edit func(*pb.Parameters)) func(*pb.Genesis) {
@@ -209,6 +210,11 @@ func newEmptyHarness(t testing.TB, fixture *genesistest.Fixture) *harness {
 func (h *harness) executeBlock(stepMs int64) *Result {
 	h.t.Helper()
 	header, payload := h.buildBlock(stepMs)
+	if h.height == 1 {
+		h.firstPayload = payload
+	} else if h.blockVersion < h.ledger.header.GetVersion() && h.ledger.legacy == nil {
+		h.repeatFirstBlock()
+	}
 	batch := DecodeBatch(payload)
 	batch.VerifySignatures(h.ledger.log)
 	h.prepareBlock(header.GetHeight(), batch)
@@ -252,6 +258,16 @@ func (h *harness) executeBlock(stepMs int64) *Result {
 		h.observeBlock(payload, result)
 	}
 	return result
+}
+
+// repeatFirstBlock lets a scenario choose a legacy version after startHarness, although versions never decrease.
+func (h *harness) repeatFirstBlock() {
+	h.t.Helper()
+	requireEqual(h.t, "height of the first legacy block", h.height, 2)
+	header := &pb.BlockHeader{Version: h.blockVersion, Epoch: h.Log.GetEpoch(), Height: 1}
+	h.ledger, h.restored = New(h.Log), New(h.Log)
+	h.ledger.Execute(header, DecodeBatch(h.firstPayload))
+	h.restored.Execute(header, DecodeBatch(h.firstPayload))
 }
 
 // prepareBlock makes h.ledger, unlike h.restored, prepare the block. Every fourth block also has an orphan with its ballots

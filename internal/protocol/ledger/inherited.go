@@ -38,9 +38,7 @@ func (l *Ledger) trackInheritedResult(result *pb.Claim, timeMs int64) {
 	if genesis.IsFinalResult(result) {
 		inherited.UnappliedCount--
 	}
-	if genesis.IsFinalResult(result) || l.getRules().TracksEveryPass {
-		inherited.AppliedAtMs = max(inherited.AppliedAtMs, timeMs)
-	}
+	inherited.AppliedAtMs = max(inherited.AppliedAtMs, timeMs)
 }
 
 // upgradeConflicts runs in the first block of version 5, before any footprint opens or closes in it. The history of version 4 lacks
@@ -62,7 +60,7 @@ func (l *Ledger) upgradeConflicts() {
 		for offset, state := range chunk.states.data {
 			if footprintState(state).isOpen() {
 				f := chunk.getFootprint(offset)
-				c.countOpenWrites(&f.footprint, 1, l.getRules())
+				c.countOpenWrites(&f.footprint, 1)
 				l.recordActivity(f.entryIndex, max(l.timeMs, f.decidedAtMs), windowMs)
 				chunk.states.retainedUntilMs = max(chunk.states.retainedUntilMs, l.getMonotonicTimeMs()+windowMs)
 			}

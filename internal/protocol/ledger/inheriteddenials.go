@@ -20,7 +20,7 @@ var inheritedResolutionsKey = signing.Hash("inherited-resolutions")
 
 // markInheritedResolutions precedes all other additions to l.resolutions in the first block of version 5.
 func (l *Ledger) markInheritedResolutions() {
-	if !l.getRules().ConfirmsTeamApprovals || l.authorizations.FirstVersion5Index != nil || len(l.resolutions.buckets) == 0 {
+	if l.authorizations.FirstVersion5Index != nil || len(l.resolutions.buckets) == 0 {
 		return
 	}
 	var latestMs int64

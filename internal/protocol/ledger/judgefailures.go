@@ -10,17 +10,11 @@ import (
 
 // getWorkingJudges returns the validators that keep a vote clock running.
 func (l *Ledger) getWorkingJudges() validatorset.Set {
-	if !l.getRules().RequiresFailureNotices {
-		return l.responsive
-	}
 	return l.responsive.Subtract(l.outage.unusable)
 }
 
 // findRepeatingValidators returns the validators that owe a verdict although their judges have failed.
 func (l *Ledger) findRepeatingValidators(p *proposal) validatorset.Set {
-	if !l.getRules().RequiresFailureNotices {
-		return l.findRepeatingInVersion3(p)
-	}
 	if l.findWaivedLineage(p.domain) != "" { // The operators have chosen not to wait for failed judges.
 		return l.getUsable().Subtract(p.failureNotices)
 	}
@@ -29,9 +23,6 @@ func (l *Ledger) findRepeatingValidators(p *proposal) validatorset.Set {
 
 // hasJudgeDissent is hasDissent including the judges that fail on the case, which an agent can do instead of rejecting it.
 func (l *Ledger) hasJudgeDissent(p *proposal) bool {
-	if !l.getRules().RequiresFailureNotices {
-		return l.getRules().CountsJudgeErrors && p.votes.hasJudgeErrors()
-	}
 	return p.failureNotices.Subtract(p.votes.getAnswered()).Subtract(p.votes.deferred.endorsedBy).
 		Union(p.votes.getOrderedDissenters()).Count() > l.log.ByzantineCount
 }
@@ -42,7 +33,7 @@ func (l *Ledger) applyNotices(p *proposal, retryNotices, failureNotices *validat
 	p.failureNotices.AddAll(failureNotices)
 	switch {
 	case retryNotices.IsEmpty():
-	case !l.getRules().RequiresFailureNotices || l.hasRepeatedDraw(p):
+	case l.hasRepeatedDraw(p):
 		p.retryNotices.AddAll(retryNotices)
 	case l.hasAttemptLeft(p):
 		if p.retryNotices.AddAll(retryNotices); l.hasRepeatedDraw(p) && !p.isObservation() {
@@ -68,7 +59,7 @@ func (l *Ledger) IsRepeatedDrawCounted(attemptID signing.Digest, validator int) 
 // MayRepeatDraw reports whether max_attempts_per_change permits the repetition of a call on the attempt that has timed out.
 func (l *Ledger) MayRepeatDraw(attemptID signing.Digest) bool {
 	attempt := l.FindAttempt(attemptID)
-	return attempt != nil && l.getRules().RequiresFailureNotices && (l.hasRepeatedDraw(attempt.proposal) || l.hasAttemptLeft(attempt.proposal))
+	return attempt != nil && (l.hasRepeatedDraw(attempt.proposal) || l.hasAttemptLeft(attempt.proposal))
 }
 
 // FindMissingNotices reports whether the attempt lacks the validator's retry notice, and whether it is past its deadline

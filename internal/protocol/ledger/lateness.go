@@ -75,9 +75,6 @@ func (l *Ledger) getLineageTimeoutMs(members validatorset.Set) int64 {
 // listAttemptsAfterIdle returns the new attempts since the last step of the evidence clock, if the timestamps of all their ingresses
 // are ahead of ledger time by idleMs or more. After an idle interval, one ballot admits an attempt, but only a quorum's advance the clock.
 func (l *Ledger) listAttemptsAfterIdle() (attempts []*Attempt, idleMs int64) {
-	if !l.getRules().ExcludesIdleTime {
-		return nil, 0
-	}
 	idleMs = math.MaxInt64
 	for attempt := range l.evidenceTimers.listValues() {
 		if attempt.admittedAtMs != l.evidenceMs || attempt.Position.Height+maxClockLagBlocks < l.header.GetHeight() {

@@ -15,9 +15,9 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
+	legacy "github.com/pilgrim-cloud/declog/internal/legacy/ledger"
 	"github.com/pilgrim-cloud/declog/internal/net/wire"
 	"github.com/pilgrim-cloud/declog/internal/protocol/drift"
-	"github.com/pilgrim-cloud/declog/internal/protocol/migration"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -30,7 +30,7 @@ type Ledger struct {
 	ledgerState
 }
 
-// ledgerState is the part of a Ledger that a block of version 1 replaces, while Execute holds writerMutex.
+// ledgerState is the part of a Ledger that a legacy block replaces, while Execute holds writerMutex.
 //
 // Invariants between blocks, if legacy is nil:
 //
@@ -55,8 +55,8 @@ type ledgerState struct {
 	// snapshotLogSize and snapshotSteadyMs are the values at the last snapshot, or at the change of version.
 	snapshotLogSize  uint64
 	snapshotSteadyMs int64
-	// legacy is nil from the first block of version 2 on; see migration.go.
-	legacy migration.Executor
+	// legacy is set while the last block has a legacy version; see legacy.go.
+	legacy *legacy.Ledger
 
 	// log is the configuration in force, and current its state. configurations ends with current.
 	log            *genesis.Log
@@ -163,7 +163,6 @@ type Ignored struct {
 // New returns the ledger at genesis.
 func New(log *genesis.Log) *Ledger {
 	l := &Ledger{ledgerState: ledgerState{
-		legacy:            migration.NewExecutor(log),
 		suspensions:       log.ListInitialSuspensions(),
 		resolutions:       newDigestWindow(governance.ResolutionWindowMs),
 		checkpoint:        &pb.Checkpoint{LogRoot: rfc6962.DefaultHasher.EmptyRoot()},
@@ -213,6 +212,9 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 	batch.VerifySignatures(l.log)
 	l.writerMutex.Lock()
 	defer l.writerMutex.Unlock()
+	if l.header == nil && isLegacyVersion(header.GetVersion()) {
+		l.legacy = legacy.New(l.log)
+	}
 	if l.legacy != nil {
 		return l.executeLegacy(header, batch)
 	}
@@ -235,26 +237,15 @@ func (l *Ledger) executeBlock(header *pb.BlockHeader, batch *Batch) *Result {
 // applyBlock changes all state except the checkpoint.
 func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	result := &Result{}
-	previousVersion := l.getRulesVersion()
 	l.header, l.result = header, result
-	l.selectCommitRules()
-	if !l.getRules().IsVersion6 {
-		batch = l.skipLaterBallots(batch)
-	}
 
-	previousTimeMs, previousSteadyMs := l.timeMs, l.steadyMs
+	previousSteadyMs := l.steadyMs
 	l.advanceTime(batch)
-	if previousVersion < l.getRulesVersion() {
-		l.markVotingChanged() // irrelevantCount, which snapshots omit, holds only for the rules that computed it.
-	}
-	if previousVersion < version6 && l.getRules().IsVersion6 {
-		l.archive.rationales.enterVersion6()
-	}
 	l.markInheritedResolutions()
 	l.markUpgradeSequence()
 	l.applyActions(batch)
-	l.updateOutages(l.timeMs - previousTimeMs)
-	if l.preparedBatch != batch || len(result.Closed) > 0 { // The columns point to the attempts that were pending.
+	l.updateOutages()
+	if l.preparedBatch != batch { // The columns point to the pending attempts, of which no earlier step closes any.
 		l.transposeStatements(batch)
 	}
 	l.admitRationales(batch, l.steadyMs-previousSteadyMs)

@@ -22,11 +22,11 @@ const maxSearchBytes, recordSearchBytes, footprintSearchBytes = 16 << 20, 64, 4 
 
 // limitAttempt applies the attempt limit to a new proposal that has reached it.
 func (l *Ledger) limitAttempt(p *proposal, attempt *pb.Attempt) {
-	if l.getRules().RefusesBeyondAttemptLimit && l.mayWithdraw(p, attempt.GetEvidenceSummary()) {
+	if l.mayWithdraw(p, attempt.GetEvidenceSummary()) {
 		p.isBeyondAttemptLimit = true
 	} else {
 		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT
-		p.isBeyondAttemptLimit = l.getRules().RefusesBeyondAttemptLimit && p.hasCheckableItems(attempt.GetEvidenceSummary())
+		p.isBeyondAttemptLimit = p.hasCheckableItems(attempt.GetEvidenceSummary())
 	}
 }
 
@@ -61,13 +61,13 @@ func (l *Ledger) mayWithdraw(p *proposal, summary []byte) bool {
 // listPossibleObjections returns the keys and times that a refusal of p would record if it cited all items.
 func (l *Ledger) listPossibleObjections(p *proposal, items iter.Seq[itemSummary]) map[conflictKey]int64 {
 	timesMs := map[conflictKey]int64{}
-	resourceKeys, _ := listResourceKeys(p.signed.GetProposal().GetChange().GetResource(), l.getRules())
+	resourceKeys, _ := listResourceKeys(p.signed.GetProposal().GetChange().GetResource())
 	for item := range items {
 		if !item.isBound {
 			continue
 		}
 		subjects := []conflictKey{conflictKey(p.changeID[:])}
-		if item.describesOnlyResourceForAny(p.domain.Policy.Source.GetObligations(), l.getRules()) { // Such as a hold.
+		if item.describesOnlyResourceForAny(p.domain.Policy.Source.GetObligations(), true) { // Such as a hold.
 			subjects = append(subjects, resourceKeys...)
 		}
 		for _, subject := range subjects {
@@ -89,7 +89,7 @@ func (s *withdrawalSearch) spendBytes(byteCount int) bool {
 func (s *withdrawalSearch) checkFootprint(f *footprint) bool {
 	_, isWithdrawn := f.findWithdrawal(func(key conflictKey, firstIndex uint64) objection {
 		return objection{key: key, timeMs: s.timesMs[key], entryIndex: firstIndex}
-	}, s.ledger.getRules())
+	})
 	return isWithdrawn || s.spendBytes(footprintSearchBytes+len(f.sources))
 }
 

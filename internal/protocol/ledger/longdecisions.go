@@ -17,7 +17,7 @@ func (a *archiveState) findSubtree(height uint64) int {
 // trackLongDecisions must follow the entries of the block. It keeps at most one record for each subtree of the catalog.
 func (l *Ledger) trackLongDecisions() {
 	a := &l.archive
-	if !l.getRules().HoldsBySteadyClock || len(a.catalog) == 0 {
+	if len(a.catalog) == 0 {
 		return
 	}
 	for _, appended := range l.result.Entries {
@@ -36,7 +36,7 @@ func (l *Ledger) trackLongDecisions() {
 
 // limitPrunedCount returns how many of the first count subtrees have no block of a pending proposal, or of a long decision that is retained.
 func (l *Ledger) limitPrunedCount(count int, heldIndex uint64) int {
-	if count == 0 || !l.getRules().HoldsBySteadyClock {
+	if count == 0 {
 		return count
 	}
 	a, retentionMs := &l.archive, l.log.GetArchiveParameters().GetRetentionMs()

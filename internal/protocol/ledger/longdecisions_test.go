@@ -20,7 +20,6 @@ func TestRetentionKeepsTheBlocksOfALongPendingDecision(t *testing.T) {
 		{signing.ProtocolVersion, 15, 1250, 1000, 1},
 		{signing.ProtocolVersion, 35, 2000, 45, 2},
 		{signing.ProtocolVersion, 15, 2000, 46, 2},
-		{version4, 15, 2000, 45, 2},
 	} {
 		h := newHarness(t)
 		h.blockVersion = test.version

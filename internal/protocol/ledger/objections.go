@@ -10,7 +10,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/protocol/rules"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -56,7 +55,7 @@ func (l *Ledger) decodeObjection(key conflictKey, record keyRecord) objection {
 func (l *Ledger) boundObjection(o objection) objection {
 	if o.timeMs != 0 && o.entryIndex < l.authorizations.GetFirstVersion5Index() {
 		o.timeMs = max(o.timeMs, l.authorizations.Inherited.GetAppliedAtMs())
-	} else if o.timeMs != 0 && l.getRules().KeepsLatestDates && l.authorizations.FirstVersion5Index == nil && o.entryIndex < l.getFirstIndexOfBlock() {
+	} else if o.timeMs != 0 && l.authorizations.FirstVersion5Index == nil && o.entryIndex < l.getFirstIndexOfBlock() {
 		o.timeMs = max(o.timeMs, l.timeMs) // upgradeConflicts follows the decisions of its block.
 	}
 	return o
@@ -69,16 +68,12 @@ func (l *Ledger) mayPrecedeInheritedObjection(f *footprint) bool {
 	}
 	_, isWithdrawn := f.findWithdrawal(func(key conflictKey, firstIndex uint64) objection {
 		return l.boundObjection(l.findObjection(key, firstIndex))
-	}, l.getRules())
+	})
 	return isWithdrawn
 }
 
 // addObjection replaces the objections under its key that are not newer.
 func (l *Ledger) addObjection(o objection) {
-	if !l.getRules().KeepsObjectionOrder {
-		l.addWrite(o.key, o.timeMs, o.entryIndex)
-		return
-	}
 	position := 0
 	for position < maxObjectionCount-1 && l.boundObjection(l.decodeObjection(o.key, l.conflicts.history.findRecord(getObjectionKey(o.key, position)))).timeMs > o.timeMs {
 		position++
@@ -91,7 +86,7 @@ func (l *Ledger) addObjection(o objection) {
 
 // hasCitedObjections reports whether all rejections of p are from validators that cite each contrary item under its obligation.
 func (l *Ledger) hasCitedObjections(p *proposal) bool {
-	return l.getRules().RequiresCitedObjections && p.firstPosition.Height >= cmp.Or(l.authorizations.GetFirstVersion5Height(), l.header.GetHeight())
+	return p.firstPosition.Height >= cmp.Or(l.authorizations.GetFirstVersion5Height(), l.header.GetHeight())
 }
 
 // anySource stands for all source checksums.
@@ -106,11 +101,9 @@ func getRefusalKey(subject conflictKey, sourceChecksum uint32) conflictKey {
 
 // listResourceKeys returns the keys under which an objection to resource is recorded, and those under which a change of it meets one.
 // As for restrictions, an alias matches a name, but no other alias.
-func listResourceKeys(resource string, r *rules.Rules) (recorded, searched []conflictKey) {
+func listResourceKeys(resource string) (recorded, searched []conflictKey) {
 	literal := bundle.ComputeFingerprint([]byte(resource))
-	if recorded, searched = []conflictKey{literal}, []conflictKey{literal}; !r.NormalizesNames {
-		return recorded, searched
-	}
+	recorded, searched = []conflictKey{literal}, []conflictKey{literal}
 	markAsAlias := func(key conflictKey) conflictKey {
 		key[2] ^= 1
 		return key
@@ -133,9 +126,7 @@ func (l *Ledger) trackRefusal(p *proposal, encodedEntry []byte) {
 		panic(fmt.Sprintf("decode the entry of proposal %s: %v", p.id, err))
 	}
 	_, rejecters := p.votes.findValidVoters()
-	r := *l.getRules()
-	r.RequiresCitedObjections = l.hasCitedObjections(p)
-	for _, o := range listObjections(p.configuration.Log, entry, rejecters, conflictKey(p.changeID[:]), &r) {
+	for _, o := range listObjections(p.configuration.Log, entry, rejecters, conflictKey(p.changeID[:]), l.hasCitedObjections(p)) {
 		l.addObjection(o)
 	}
 }
@@ -143,12 +134,8 @@ func (l *Ledger) trackRefusal(p *proposal, encodedEntry []byte) {
 // listObjections returns a record for the items of all sources together, and one for each source whose items suffice.
 // An objection that holds for any change, such as a hold, gets these records for the resource too.
 // refusal must have its citation rows, and log is its configuration.
-func listObjections(log *genesis.Log, refusal *pb.Entry, rejecters validatorset.Set, changeKey conflictKey, r *rules.Rules) (objections []objection) {
-	maxTimeMs := getMaxEvidenceTimeMs(log, refusal.GetLedgerTimeMs())
-	if r.KeepsLatestDates {
-		maxTimeMs = maxKeyValue
-	}
-	items := slices.SortedStableFunc(listItemSummaries(refusal.GetDecision().GetEvidenceSummary(), maxTimeMs),
+func listObjections(log *genesis.Log, refusal *pb.Entry, rejecters validatorset.Set, changeKey conflictKey, hasCitedObjections bool) (objections []objection) {
+	items := slices.SortedStableFunc(listItemSummaries(refusal.GetDecision().GetEvidenceSummary(), maxKeyValue),
 		func(a, b itemSummary) int { return cmp.Compare(b.issuedAtMs, a.issuedAtMs) })
 	decision, itemsBySource := refusal.GetDecision(), map[uint32][]itemSummary{}
 	for _, item := range items {
@@ -157,12 +144,12 @@ func listObjections(log *genesis.Log, refusal *pb.Entry, rejecters validatorset.
 	itemsBySource[anySource] = items
 	obligations := log.FindDomain(decision.GetDomain()).Policy.Source.GetObligations()
 	objectsToChange := func(item *itemSummary, rejection *pb.Citation) bool {
-		if r.RequiresCitedObjections {
+		if hasCitedObjections {
 			return item.isCitedObjection(rejection, obligations)
 		}
 		return item.isObjectionOf(rejection, obligations)
 	}
-	resourceKeys, _ := listResourceKeys(decision.GetSignedProposal().GetProposal().GetChange().GetResource(), r)
+	resourceKeys, _ := listResourceKeys(decision.GetSignedProposal().GetProposal().GetChange().GetResource())
 	for _, source := range slices.Sorted(maps.Keys(itemsBySource)) {
 		addObjections := func(isObjection func(*itemSummary, *pb.Citation) bool, keys ...conflictKey) {
 			if timeMs := findObjectionTimeMs(log, decision, rejecters, itemsBySource[source], isObjection); timeMs != 0 {
@@ -172,11 +159,11 @@ func listObjections(log *genesis.Log, refusal *pb.Entry, rejecters validatorset.
 			}
 		}
 		addObjections(objectsToChange, getRefusalKey(changeKey, source))
-		if source == anySource || !itemsBySource[source][0].describesOnlyResourceForAny(obligations, r) {
+		if source == anySource || !itemsBySource[source][0].describesOnlyResourceForAny(obligations, hasCitedObjections) {
 			continue
 		}
 		objectsToResource := func(item *itemSummary, rejection *pb.Citation) bool {
-			return objectsToChange(item, rejection) && (!r.RequiresCitedObjections || item.describesOnlyResource(findCitedObligation(rejection, obligations), r))
+			return objectsToChange(item, rejection) && (!hasCitedObjections || item.describesOnlyResource(findCitedObligation(rejection, obligations), true))
 		}
 		for _, key := range resourceKeys {
 			addObjections(objectsToResource, getRefusalKey(key, source), getRefusalKey(key, anySource))
@@ -229,12 +216,14 @@ func (item *itemSummary) isObjectionOf(rejection *pb.Citation, obligations []*pb
 
 // describesOnlyResource reports whether the item is attested for an obligation that reads nothing of a change but its resource.
 // A single-use item is about one change only if the obligation requires that: otherwise it supports, or denies, every change of the resource.
-func (item *itemSummary) describesOnlyResource(obligation *pb.Obligation, r *rules.Rules) bool {
-	isForOneChange := item.isSingleUse && (obligation.GetSingleUse() || !r.RequiresCitedObjections)
+func (item *itemSummary) describesOnlyResource(obligation *pb.Obligation, hasCitedObjections bool) bool {
+	isForOneChange := item.isSingleUse && (obligation.GetSingleUse() || !hasCitedObjections)
 	return !isForOneChange && item.resultDigest == nil && item.isAttestedFor(obligation) &&
 		strings.Count(obligation.GetPredicate(), "change.") == strings.Count(obligation.GetPredicate(), "change.resource")
 }
 
-func (item *itemSummary) describesOnlyResourceForAny(obligations []*pb.Obligation, r *rules.Rules) bool {
-	return slices.ContainsFunc(obligations, func(obligation *pb.Obligation) bool { return item.describesOnlyResource(obligation, r) })
+func (item *itemSummary) describesOnlyResourceForAny(obligations []*pb.Obligation, hasCitedObjections bool) bool {
+	return slices.ContainsFunc(obligations, func(obligation *pb.Obligation) bool {
+		return item.describesOnlyResource(obligation, hasCitedObjections)
+	})
 }

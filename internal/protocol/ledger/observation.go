@@ -11,7 +11,7 @@ import (
 
 // isObserved reports whether new proposals of the domain, which may be nil, are observations.
 func (l *Ledger) isObserved(d *domain) bool {
-	return d != nil && d.IsObserved && l.getRules().HasObservedDomains
+	return d != nil && d.IsObserved
 }
 
 // isObservation depends on the pinned configuration, so it also holds after the domain gets a profile.

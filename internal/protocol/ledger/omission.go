@@ -62,7 +62,7 @@ func (p *proposal) getOmissionKey(isForAllClients bool) shortDigest {
 // omitsCitedItem reports whether the available proposal p must escalate instead of committing.
 // More than f checkers vouch for the fingerprints of an available attempt.
 func (l *Ledger) omitsCitedItem(p *proposal) bool {
-	if !l.getRules().DetectsOmissions || l.cooldown.getCount(p.changeID) == 0 {
+	if l.cooldown.getCount(p.changeID) == 0 {
 		return false
 	}
 	isOmitted := func(c citedItem) bool { return c.isOmittedFrom(p.available.Header.GetItemFingerprints()) }
@@ -74,7 +74,7 @@ func (l *Ledger) omitsCitedItem(p *proposal) bool {
 // recordCitedItems remembers the items that more than f validators cite in their rejections of p, so that liars cannot add one.
 // If more than f cite items but agree on none, it remembers all of those for the client of p alone.
 func (l *Ledger) recordCitedItems(p *proposal) {
-	if !l.getRules().DetectsOmissions || p.isCanary {
+	if p.isCanary {
 		return
 	}
 	fingerprints := slices.Collect(bundle.DecodeFingerprints(p.available.Header.GetItemFingerprints()))
@@ -95,9 +95,6 @@ func (l *Ledger) recordCitedItems(p *proposal) {
 	for _, index := range indexes {
 		item := buildCitedItem(fingerprints, index)
 		item.allowsOlderItems = item.allowsOlderItems && objections[index].unsupportedBy.Count() <= l.log.ByzantineCount
-		if !l.getRules().KeepsLatestDates {
-			item.supersededAfterMs = min(item.supersededAfterMs, l.timeMs)
-		}
 		l.cooldown.addCitedItem(p.getOmissionKey(isAgreed && item.isBound), item, l.getMonotonicTimeMs())
 	}
 }

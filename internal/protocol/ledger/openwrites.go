@@ -13,14 +13,11 @@ import (
 func (l *Ledger) openFootprints(footprints []storedFootprint, passedAtMs int64) {
 	windowMs := l.log.Parameters.GetExecutionWindowMs()
 	for offset := range footprints {
-		f, retainedUntilMs := &footprints[offset], int64(0)
+		f := &footprints[offset]
 		if !f.state.isOpen() {
-			l.conflicts.countOpenWrites(&f.footprint, 1, l.getRules())
+			l.conflicts.countOpenWrites(&f.footprint, 1)
 		}
-		if !f.state.isOpen() || l.getRules().TracksEveryPass {
-			retainedUntilMs = l.getMonotonicTimeMs() + windowMs
-		}
-		l.conflicts.footprints.setState(f.entryIndex, stateClaimed, retainedUntilMs)
+		l.conflicts.footprints.setState(f.entryIndex, stateClaimed, l.getMonotonicTimeMs()+windowMs)
 		l.recordActivity(f.entryIndex, passedAtMs, windowMs)
 	}
 }
@@ -51,9 +48,6 @@ func (l *Ledger) trackResult(claim *pb.Claim, resultTimeMs int64, mayBeReplay bo
 // trackLateResult dates the writes of a footprint that is already closed. If those are unknown, the result outdates every
 // dependency on a resource. It is then the holder's last, so that no holder can block the log with further ones.
 func (l *Ledger) trackLateResult(result *pb.Claim, entryIndex uint64, timeMs int64) {
-	if !l.getRules().TracksEveryPass {
-		return
-	}
 	keys, isKnown := l.conflicts.unreported.findKeys(entryIndex)
 	if !isKnown {
 		keys = []conflictKey{anyResourceKey}
@@ -73,17 +67,15 @@ func (l *Ledger) closeIfFailed(entryIndex uint64) {
 
 // closeUnreported closes a footprint whose holder can still record a result.
 func (l *Ledger) closeUnreported(f *footprint, timeMs int64) {
-	if l.getRules().TracksEveryPass {
-		l.conflicts.unreported.addKeys(f.entryIndex, f.listWrites(l.getRules()))
-	}
+	l.conflicts.unreported.addKeys(f.entryIndex, f.listWrites())
 	l.closeFootprint(f, timeMs)
 }
 
 // closeFootprint moves the writes of an open footprint to the history.
 func (l *Ledger) closeFootprint(f *footprint, timeMs int64) {
 	timeMs = max(timeMs, l.removeActivity(f.entryIndex))
-	l.conflicts.countOpenWrites(f, -1, l.getRules())
-	for key := range f.listWrites(l.getRules()) {
+	l.conflicts.countOpenWrites(f, -1)
+	for key := range f.listWrites() {
 		writtenAtMs := timeMs
 		if d := f.findDependency(key); d != nil { // A change outdates its own evidence, even if the attestor's clock is ahead.
 			writtenAtMs = max(timeMs, d.attestedAtMs, d.newestAtMs)

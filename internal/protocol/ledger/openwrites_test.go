@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/bundle"
-	"github.com/pilgrim-cloud/declog/internal/protocol/rules"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -17,8 +16,6 @@ const (
 
 	claimExpired, evidenceTooOld = pb.ClaimDenial_CLAIM_DENIAL_EXPIRED, pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD
 )
-
-var currentRules = rules.GetRules(signing.ProtocolVersion)
 
 // testBothVersions runs a scenario that requires its argument as an answer: a grant in version 4, and denial from version 5 on.
 func testBothVersions(t *testing.T, denial pb.ClaimDenial, runScenario func(h *harness, expected pb.ClaimDenial)) {

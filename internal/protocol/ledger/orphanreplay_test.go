@@ -23,7 +23,6 @@ func TestOrphanedAttemptCountsOnceAndItsRetryIsJudged(t *testing.T) {
 	h.blockVersion = version3
 	orphan := h.newAttempt(newProposal("orphan", "network"), 60_000)
 	h.reportOrphans(orphan, orphan)
-	requireEqual(t, "admitted count", h.ledger.throttle.clients[orphan.GetSignedProposal().GetProposal().GetClient()].admittedCount, 1)
 	requireEqual(t, "NeedsVotes of another key", h.requirePending(h.admitProposal("other", "network")).NeedsVotes(), false)
 	h.queueVote(everyone, h.startVoting("orphan", "network"), newEndorsement(""))
 	h.requireDecision(h.executeBlock(0), committed, 0)

@@ -25,8 +25,6 @@ type outageState struct {
 	unusable, stale validatorset.Set
 	// logged holds the latest entry of each outage that has not ended, in the order in which they began.
 	logged []*pb.Outage
-	// lastUnusableHeights is nil, or holds by validator the height of the latest block in which it was unusable during a logged outage.
-	lastUnusableHeights []uint64
 	// waiver is that of the operators, or nil.
 	waiver *pb.Waiver
 	// expiredWaiver holds it from its expiry by ledger time, which a correction may undo, until waiverEndMs by the steady clock.
@@ -34,8 +32,6 @@ type outageState struct {
 	waiverEndMs   int64
 	waiverProof   waiverProof
 
-	// budget is empty from version 4 on.
-	budget   waiverBudget
 	blocking drift.Scores
 }
 
@@ -44,23 +40,23 @@ func (l *Ledger) findWaivedLineage(d *domain) string {
 	if l.isCoveredByOperators(d) {
 		return l.outage.waiver.GetLineage()
 	}
-	return l.findAutomaticWaiver(d)
+	return ""
 }
 
-// hasOperatorsWaiver is false, since version 3, for the waiver of a lineage that has left the committee.
+// hasOperatorsWaiver is false for the waiver of a lineage that has left the committee.
 func (l *Ledger) hasOperatorsWaiver() bool {
-	return l.outage.waiver != nil && (!l.getRules().ValidatesWaivers ||
-		slices.ContainsFunc(l.log.Validators, func(v *pb.Validator) bool { return v.GetLineage() == l.outage.waiver.GetLineage() }))
+	return l.outage.waiver != nil &&
+		slices.ContainsFunc(l.log.Validators, func(v *pb.Validator) bool { return v.GetLineage() == l.outage.waiver.GetLineage() })
 }
 
 // isNamedByWaiver reports whether the operators' waiver is for the domain, whichever configuration has that.
 func (l *Ledger) isNamedByWaiver(d *domain) bool {
 	domains := l.outage.waiver.GetDomains()
-	return l.hasOperatorsWaiver() && (len(domains) == 0 || slices.Contains(domains, d.Name)) && (!l.provesWaivers() || l.outage.waiver.GetExpiresAtMs() > l.timeMs)
+	return l.hasOperatorsWaiver() && (len(domains) == 0 || slices.Contains(domains, d.Name)) && l.outage.waiver.GetExpiresAtMs() > l.timeMs
 }
 
 func (l *Ledger) isCoveredByOperators(d *domain) bool {
-	return l.isNamedByWaiver(d) && (!l.provesWaivers() || l.outage.waiverProof.isSignedUnder(d.log))
+	return l.isNamedByWaiver(d) && l.outage.waiverProof.isSignedUnder(d.log)
 }
 
 // listAwaitedLineages returns the lineages whose minimum in the domain, which may be nil, is out of reach and not waived.
@@ -107,9 +103,8 @@ func (l *Ledger) GetOutageStatus() *pb.OutageStatus {
 
 // updateOutages logs each change of an outage. It runs before the block's votes count. Every ballot carries a report, so the
 // ballots that make a proposal available also end any outage that their authors no longer observe.
-func (l *Ledger) updateOutages(elapsedMs int64) {
+func (l *Ledger) updateOutages() {
 	o := &l.outage
-	l.chargeAutomaticWaiver(elapsedMs)
 	l.updateWaiver()
 	confirmed, stale := l.findUnusable()
 	o.stale = stale
@@ -121,31 +116,22 @@ func (l *Ledger) updateOutages(elapsedMs int64) {
 		return
 	}
 	observed := l.observeOutages()
-	l.grantAutomaticWaiver(observed)
-	// An automatic waiver ends at a lower index than the next one begins.
-	for _, isWaived := range []bool{false, true} {
-		for index, outage := range observed {
-			switch {
-			case outage.GetWaived() != isWaived:
-			case index < len(o.logged) && o.logged[index].GetWaived() == isWaived && slices.Equal(o.logged[index].GetDomains(), outage.GetDomains()):
-				observed[index] = o.logged[index]
-			default:
-				l.appendOutage(outage)
-			}
+	for index, outage := range observed {
+		// An outage that a block before version 4 has waived by itself is logged again without that waiver.
+		if index < len(o.logged) && !o.logged[index].GetWaived() &&
+			slices.Equal(o.logged[index].GetDomains(), outage.GetDomains()) {
+			observed[index] = o.logged[index]
+		} else {
+			l.appendOutage(outage)
 		}
 	}
 	o.logged = slices.DeleteFunc(observed, func(outage *pb.Outage) bool { return len(outage.GetDomains()) == 0 })
-	if len(o.logged) > 0 && l.getRules().TracksStaleReports && !l.getRules().RequiresFailureNotices {
-		o.recordUnusableHeight(l.header.GetHeight())
-	}
 }
 
 // setWaiver takes the content of a waiver's entry, or nil.
 func (l *Ledger) setWaiver(record *pb.Governance) {
-	l.outage.waiver, l.outage.expiredWaiver, l.outage.waiverEndMs, l.outage.waiverProof = record.GetAction().GetWaiver(), nil, 0, waiverProof{}
-	if l.provesWaivers() {
-		l.outage.waiverProof = newWaiverProof(record)
-	}
+	l.outage.waiver, l.outage.expiredWaiver, l.outage.waiverEndMs = record.GetAction().GetWaiver(), nil, 0
+	l.outage.waiverProof = newWaiverProof(record)
 	l.markVotingChanged()
 }
 
@@ -157,13 +143,9 @@ func (l *Ledger) updateWaiver() {
 		return
 	}
 	remainingMs := waiver.GetExpiresAtMs() - l.timeMs
-	hasEnded := remainingMs <= 0
-	if l.getRules().ValidatesWaivers {
-		o.waiverEndMs = cmp.Or(o.waiverEndMs, l.steadyMs+min(remainingMs, governance.MaxWaiverMs))
-		hasEnded = l.steadyMs >= o.waiverEndMs
-	}
+	o.waiverEndMs = cmp.Or(o.waiverEndMs, l.steadyMs+min(remainingMs, governance.MaxWaiverMs))
 	switch {
-	case hasEnded || waiver.GetLineage() == "" || l.provesWaivers() && !o.waiverProof.isSignedUnder(l.log):
+	case l.steadyMs >= o.waiverEndMs || waiver.GetLineage() == "" || !o.waiverProof.isSignedUnder(l.log):
 		l.setWaiver(nil)
 	case remainingMs > 0 != (o.waiver != nil):
 		o.waiver, o.expiredWaiver = o.expiredWaiver, o.waiver
@@ -220,8 +202,8 @@ func isMinimumAtRisk(lineage policy.Lineage, unusableWeight, minimum uint64) boo
 }
 
 func (o *outageState) buildState() *pb.OutageState {
-	state := &pb.OutageState{Outages: o.logged, Waiver: o.waiver, Usage: o.budget.buildState(), BlockingScores: o.blocking.BuildState()}
-	state.ExpiredWaiver, state.WaiverEndSteadyClockMs, state.LastUnusableHeights = o.expiredWaiver, o.waiverEndMs, slices.Clone(o.lastUnusableHeights)
+	state := &pb.OutageState{Outages: o.logged, Waiver: o.waiver, BlockingScores: o.blocking.BuildState()}
+	state.ExpiredWaiver, state.WaiverEndSteadyClockMs = o.expiredWaiver, o.waiverEndMs
 	state.StaleUnusableValidators, state.WaiverRecord = o.stale.Encode(), o.waiverProof.encodeRecord()
 	for validator, report := range o.reports {
 		if !report.IsEmpty() {
@@ -234,8 +216,8 @@ func (o *outageState) buildState() *pb.OutageState {
 // restoreOutages requires the restored clocks.
 func (l *Ledger) restoreOutages(state *pb.OutageState) error {
 	o := &l.outage
-	o.logged, o.waiver, o.budget, o.blocking = state.GetOutages(), state.GetWaiver(), restoreWaiverBudget(state.GetUsage()), drift.RestoreScores(state.GetBlockingScores())
-	o.expiredWaiver, o.waiverEndMs, o.lastUnusableHeights = state.GetExpiredWaiver(), state.GetWaiverEndSteadyClockMs(), state.GetLastUnusableHeights()
+	o.logged, o.waiver, o.blocking = state.GetOutages(), state.GetWaiver(), drift.RestoreScores(state.GetBlockingScores())
+	o.expiredWaiver, o.waiverEndMs = state.GetExpiredWaiver(), state.GetWaiverEndSteadyClockMs()
 	var err error
 	if o.waiverProof, err = decodeWaiverProof(state.GetWaiverRecord()); err != nil {
 		return fmt.Errorf("waiver_record: %w", err)

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/protocol/rules"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -30,20 +29,14 @@ func (l *Ledger) findFreshReporters() (reporters validatorset.Set) {
 
 // findUnusable returns as confirmed the validators that the fresh reports of an ordering quorum name. Clock errors make reports stale, so it
 // returns as stale the others that a quorum of responsive reporters names, more than t of them in fresh reports.
-// An unusable validator also stays stale until its recovery is reported, or in version 3 while no quorum is fresh and the latest reports of a quorum name it.
+// An unusable validator also stays stale until its recovery is reported.
 func (l *Ledger) findUnusable() (confirmed, stale validatorset.Set) {
 	fresh, quorumSize := l.findFreshReporters(), l.log.Committee.GetQuorumSize()
-	if confirmed = l.findReported(fresh, quorumSize); !l.getRules().TracksStaleReports {
-		return confirmed, stale
-	}
+	confirmed = l.findReported(fresh, quorumSize)
 	if fresh != l.responsive {
 		stale = l.findReported(l.responsive, quorumSize).Intersect(l.findReported(fresh, l.log.Committee.GetFaultTolerance()+1))
 	}
-	if l.getRules().RequiresRecoveryReports {
-		stale = stale.Union(l.findUnrecovered())
-	} else if fresh.Count() < quorumSize {
-		stale = stale.Union(l.findReported(validatorset.NewRange(len(l.validators)), quorumSize).Intersect(l.outage.unusable))
-	}
+	stale = stale.Union(l.findUnrecovered())
 	return confirmed, stale.Subtract(confirmed)
 }
 
@@ -66,8 +59,7 @@ func (l *Ledger) HasReportedJudgeFailure(validator int) bool {
 // It marks the continuing validators that were unusable as stale.
 func transferReports(last *pb.SnapshotState, log *genesis.Log) error {
 	state := last.GetOutage()
-	if state.LastUnusableHeights = nil; !rules.GetRules(last.GetHeader().GetVersion()).RequiresRecoveryReports ||
-		len(last.GetConfigurations()) == 0 || len(state.GetReports())+len(state.GetStaleUnusableValidators()) == 0 {
+	if len(last.GetConfigurations()) == 0 || len(state.GetReports())+len(state.GetStaleUnusableValidators()) == 0 {
 		state.Reports, state.StaleUnusableValidators = nil, nil
 		return nil
 	}

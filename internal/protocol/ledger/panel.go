@@ -98,7 +98,7 @@ func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount i
 			// Every later stage would wait for the same validators: a slow lineage without a minimum, or unresponsive ones.
 			l.setWideningTimer(p, 0)
 			return 0
-		case l.getRules().IsVersion6 && rule.MayCommit(current, valid) && !p.commitsWithMembers(tally, current):
+		case rule.MayCommit(current, valid) && !p.commitsWithMembers(tally, current):
 			// The commit awaits the dissent of validators that nobody has asked, so they cannot be late.
 			index := slices.IndexFunc(later, func(stage *policy.Stage) bool {
 				return p.commitsWithMembers(tally, stage)

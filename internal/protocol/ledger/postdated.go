@@ -1,9 +1,6 @@
 package ledger
 
 import (
-	"fmt"
-
-	"github.com/pilgrim-cloud/declog/governance"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -17,11 +14,4 @@ func (l *Ledger) getAnswerTimeMs(signed *pb.SignedAction) int64 {
 		return l.timeMs
 	}
 	return max(l.timeMs, signed.GetReceipt().GetEntry().GetLedgerTimeMs())
-}
-
-func (l *Ledger) checkAnsweredDate(signed *pb.SignedAction) error {
-	if aheadMs := l.getAnswerTimeMs(signed) - l.timeMs; aheadMs > 0 && !l.getRules().BindsActionsToEntries {
-		return fmt.Errorf("%w: entry %d is %d ms later", governance.ErrFutureEntry, signed.GetReceipt().GetEntry().GetIndex(), aheadMs)
-	}
-	return nil
 }

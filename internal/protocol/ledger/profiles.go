@@ -2,32 +2,18 @@ package ledger
 
 import "github.com/pilgrim-cloud/declog/genesis"
 
-// selectCommitRules gives each domain the commit rule of the block's version.
-func (l *Ledger) selectCommitRules() {
-	for _, d := range l.domains {
-		if d.Rule = d.Domain.Rule; !l.getRules().EnforcesLineageBudgets {
-			d.Rule = d.Rule.GetStated()
-		}
-	}
-}
-
 // hasSoundProfile reports whether the domain, which may be nil, has a profile in force that can commit.
 func (l *Ledger) hasSoundProfile(d *domain) bool {
-	return l.isCalibrated(d) && !l.hasDefect(d)
-}
-
-// hasDefect reports whether the block's version commits nothing under the domain's stored profile or policy.
-func (l *Ledger) hasDefect(d *domain) bool {
-	return d.Rule.GetDefect() != nil || l.getRules().IsVersion6 && d.FindDefect() != nil
+	return l.isCalibrated(d) && d.FindDefect() == nil
 }
 
 // hasLostProfile reports whether the proposal's domain has a defect since the upgrade, or whether the configuration in force,
 // unlike the pinned one, has no sound profile for the proposal: its domain has none, or no longer has the change.
 func (l *Ledger) hasLostProfile(p *proposal) bool {
-	if l.hasDefect(p.domain) {
+	if p.domain.FindDefect() != nil {
 		return true
 	}
-	if p.configuration == l.current || !l.getRules().RequiresCurrentProfile {
+	if p.configuration == l.current {
 		return false
 	}
 	change, err := genesis.ValidateProposal(p.signed.GetProposal())

@@ -165,9 +165,6 @@ func (b *rationaleBlock) addBatch(pending *PendingRationales) {
 
 // admitRationales precedes the block's statements. stepMs is the block's step of the steady clock.
 func (l *Ledger) admitRationales(batch *Batch, stepMs int64) {
-	if !l.getRules().IsVersion6 {
-		return
-	}
 	l.refillRationaleBudgets(stepMs)
 	if len(batch.Rationales) == 0 {
 		return
@@ -260,7 +257,7 @@ func (l *Ledger) removeBatches(block *rationaleBlock, isDurable bool) {
 		l.validators[pending.Author].rationales.pendingCount--
 		if isDurable {
 			activity.Durable = append(activity.Durable, pending.OrderedRationales)
-			l.archive.rationales.addUnsealed(l.buildRationaleBundle(pending), true)
+			l.archive.rationales.addUnsealed(l.buildRationaleBundle(pending))
 		} else {
 			activity.Expired = append(activity.Expired, pending.OrderedRationales)
 		}

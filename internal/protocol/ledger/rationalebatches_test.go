@@ -14,8 +14,6 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-const version5 = 5
-
 type queuedRationales struct {
 	batch, ciphertexts []byte
 	acknowledgements   []ballot.RationaleAcknowledgement

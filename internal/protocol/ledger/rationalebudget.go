@@ -82,10 +82,8 @@ func (l *Ledger) chargeRationales(announced *BatchRationale, sequence uint64) er
 
 // grantRationaleBytes takes the number of proposals that the block has opened for votes.
 func (l *Ledger) grantRationaleBytes(proposalCount int) {
-	if l.getRules().IsVersion6 {
-		for index := range l.validators {
-			l.validators[index].rationales.usageBytes -= RationaleBytesPerVote * int64(proposalCount)
-		}
+	for index := range l.validators {
+		l.validators[index].rationales.usageBytes -= RationaleBytesPerVote * int64(proposalCount)
 	}
 }
 

@@ -13,6 +13,9 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
+// maxUnsealedRationaleBundles is the limit of version 5.
+const maxUnsealedRationaleBundles = 8 * MaxSegmentRationaleBundles
+
 // appendStoredAcknowledgement appends that of a bundle whose author has the index peer in genesis.Log.ListPeers.
 func appendStoredAcknowledgement(encoded []byte, peer int, bundle *pb.RationaleBundle) []byte {
 	return append(binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(peer)), bundle.GetNumber()),

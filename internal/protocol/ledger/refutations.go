@@ -33,7 +33,7 @@ func mergeRefutation(refutations []refutation, added refutation) []refutation {
 // applyRefutations ignores those that name a validator without an ordered rejection.
 func (l *Ledger) applyRefutations(p *proposal, refutations []refutation) {
 	for _, added := range refutations {
-		if l.getRules().AwaitsConfirmations && p.votes.getOrderedRejecters().Contains(added.rejecter) {
+		if p.votes.getOrderedRejecters().Contains(added.rejecter) {
 			p.refutations = mergeRefutation(p.refutations, added)
 			l.markChanged(p)
 		}

@@ -27,6 +27,9 @@ func (s *Snapshot) RestoreLedger(log *genesis.Log) (*Ledger, error) {
 }
 
 func restoreParts(log *genesis.Log, parts [][]byte, verifiesParts bool) (*Ledger, *Snapshot, error) {
+	if isLegacySnapshot(parts) {
+		return restoreLegacy(log, parts)
+	}
 	state, buckets, err := decodeSnapshot(log, parts, verifiesParts)
 	if err != nil {
 		return nil, nil, err
@@ -35,8 +38,7 @@ func restoreParts(log *genesis.Log, parts [][]byte, verifiesParts bool) (*Ledger
 		return nil, nil, err
 	}
 	l := New(log)
-	l.drain, l.successor = state.GetDrain(), state.GetSuccessor()
-	if err := l.restoreAnyVersion(state, buckets); err != nil {
+	if err := l.restoreState(state, buckets, nil); err != nil {
 		return nil, nil, fmt.Errorf("snapshot of block %d: %w", state.GetHeader().GetHeight(), err)
 	}
 	if block := state.GetNextBlock(); block != nil {
@@ -83,8 +85,11 @@ func decodeSnapshot(log *genesis.Log, parts [][]byte, verifiesParts bool) (*pb.S
 	return state, buckets, nil
 }
 
-func (l *Ledger) restoreState(state *pb.SnapshotState, buckets []bucket) (err error) {
+// restoreState keeps the address of each attempt that previous has, because callers hold it while it is pending.
+func (l *Ledger) restoreState(state *pb.SnapshotState, buckets []bucket, previous map[signing.Digest]*Attempt) error {
+	var err error
 	l.header, l.snapshotLogSize, l.snapshotSteadyMs = state.GetHeader(), state.GetLogSize(), state.GetSteadyClockMs()
+	l.drain, l.successor = state.GetDrain(), state.GetSuccessor()
 	if l.frontier, err = rangeFactory.NewRange(0, state.GetLogSize(), state.GetFrontier()); err != nil {
 		return fmt.Errorf("frontier: %w", err)
 	}
@@ -105,7 +110,7 @@ func (l *Ledger) restoreState(state *pb.SnapshotState, buckets []bucket) (err er
 	}
 	var attempts []*Attempt
 	for number, message := range state.GetProposals() {
-		restored, err := l.restoreProposal(message)
+		restored, err := l.restoreProposal(message, previous)
 		if err != nil {
 			return fmt.Errorf("proposal %d: %w", number, err)
 		}
@@ -193,12 +198,12 @@ func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error
 			buckets = buckets[1:]
 		}
 	}
-	l.cooldown.limitTimes(l.getMonotonicTimeMs())
 	return nil
 }
 
 // restoreProposal registers a proposal as dormant, and returns its attempts for restoreAttempts.
-func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, error) {
+func (l *Ledger) restoreProposal(message *pb.SnapshotProposal,
+	previous map[signing.Digest]*Attempt) ([]*Attempt, error) {
 	bitmaps := &bitmapDecoder{validatorCount: len(l.validators)}
 	attempts, err := decodeAttempts(message.GetAttempts(), bitmaps)
 	if err != nil {
@@ -245,6 +250,9 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 		p.refutations = append(p.refutations, refutation{rejecter: int(source.GetRejecter()), refutedBy: bitmaps.decodeSet(source.GetRefutedBy())})
 	}
 	for index, attempt := range attempts {
+		if reused := previous[attempt.ID]; reused != nil {
+			*reused, attempt, attempts[index] = *attempt, reused, reused
+		}
 		attempt.proposal, attempt.ProposalID = p, p.id
 		if uint32(index+1) == message.GetAvailableAttempt() {
 			p.available = attempt

@@ -14,7 +14,7 @@ var ErrPostdated = errors.New("proposal is dated more than half of the idempoten
 // checkRetryBound keeps each admission within the range that a retry searches, which begins half of the idempotency window
 // before undecided_at_ms. The checkers cannot ensure that, because a correction of ledger time may follow their checks.
 func (l *Ledger) checkRetryBound(attempt *pb.Attempt) error {
-	if boundMs := attempt.GetUndecidedAtMs(); boundMs > l.timeMs+l.log.GetIdempotencyWindowMs()/2 && l.getRules().IgnoresPostdatedAttempts {
+	if boundMs := attempt.GetUndecidedAtMs(); boundMs > l.timeMs+l.log.GetIdempotencyWindowMs()/2 {
 		return fmt.Errorf("%w: undecided_at_ms is %d and ledger time is %d", ErrPostdated, boundMs, l.timeMs)
 	}
 	return nil

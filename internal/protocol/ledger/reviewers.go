@@ -10,7 +10,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/protocol/rules"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -27,8 +26,8 @@ func hashDenial(change *pb.Change, resourceKey conflictKey) signing.Digest {
 
 // listDenialKeys returns the keys under which a denial of change is recorded, and those under which an approval of it meets one.
 // The ledger has no names, so a resource with a wildcard, denied or approved, stands for the whole directory that precedes the wildcard.
-func listDenialKeys(change *pb.Change, r *rules.Rules) (recorded, searched []signing.Digest) {
-	recordedKeys, searchedKeys := listResourceKeys(change.GetResource(), r)
+func listDenialKeys(change *pb.Change) (recorded, searched []signing.Digest) {
+	recordedKeys, searchedKeys := listResourceKeys(change.GetResource())
 	for _, key := range recordedKeys {
 		recorded = append(recorded, hashDenial(change, key))
 	}
@@ -54,26 +53,25 @@ func listDenialKeys(change *pb.Change, r *rules.Rules) (recorded, searched []sig
 
 // IsBoundByDenial reports whether the operators' denial of the change denied keeps the teams from approving change.
 func IsBoundByDenial(change, denied *pb.Change) bool {
-	r := rules.GetRules(signing.ProtocolVersion)
-	recorded, _ := listDenialKeys(denied, r)
-	_, searched := listDenialKeys(change, r)
+	recorded, _ := listDenialKeys(denied)
+	_, searched := listDenialKeys(change)
 	return slices.ContainsFunc(searched, func(key signing.Digest) bool { return slices.Contains(recorded, key) })
 }
 
 // recordOperatorDenial keeps the teams from approving the same action on the same resource for governance.ResolutionWindowMs.
 func (l *Ledger) recordOperatorDenial(signed *pb.SignedAction) {
 	resolution := signed.GetAction().GetResolution()
-	if resolution == nil || resolution.GetApproved() || resolution.GetTeam() != "" || !l.getRules().RequiresEligibleApprovals {
+	if resolution == nil || resolution.GetApproved() || resolution.GetTeam() != "" {
 		return
 	}
-	recorded, _ := listDenialKeys(resolution.GetProposal().GetChange(), l.getRules())
+	recorded, _ := listDenialKeys(resolution.GetProposal().GetChange())
 	for _, key := range recorded {
 		l.resolutions.addDigest(key, l.getAnswerTimeMs(signed))
 	}
 }
 
 func (l *Ledger) hasOperatorDenial(change *pb.Change) bool {
-	_, searched := listDenialKeys(change, l.getRules())
+	_, searched := listDenialKeys(change)
 	return slices.ContainsFunc(searched, func(key signing.Digest) bool { return l.resolutions.getCount(key) > 0 })
 }
 
@@ -90,7 +88,7 @@ func hashUpgradeSequence(sequence uint64) signing.Digest {
 
 // markUpgradeSequence precedes the actions of a block, which may change the configuration.
 func (l *Ledger) markUpgradeSequence() {
-	if l.getRules().RequiresEligibleApprovals && l.authorizations.FirstVersion5Index == nil && l.log.Sequence > 0 {
+	if l.authorizations.FirstVersion5Index == nil && l.log.Sequence > 0 {
 		l.resolutions.addDigest(hashUpgradeSequence(l.log.Sequence), l.timeMs)
 	}
 }
@@ -98,7 +96,7 @@ func (l *Ledger) markUpgradeSequence() {
 // recordAttestorLosses keeps the teams from approving the earlier escalations whose evidence a key that next revokes may have signed.
 func (l *Ledger) recordAttestorLosses(next *genesis.Log) {
 	for _, domain := range l.log.ListDomains() {
-		if l.getRules().RequiresEligibleApprovals && losesAttestor(domain, l.log, next) {
+		if losesAttestor(domain, l.log, next) {
 			l.resolutions.addDigest(hashAttestorLoss(domain.Name, next.Sequence), l.timeMs)
 		}
 	}
@@ -130,7 +128,7 @@ func (l *Ledger) markOmission(p *proposal, result policy.Result) policy.Result {
 	case pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED,
 		pb.EscalationReason_ESCALATION_REASON_REVOKED, pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT:
 	default:
-		if l.getRules().RequiresEligibleApprovals && p.needsVotes() && !p.isCanary && l.omitsCitedItem(p) {
+		if p.needsVotes() && !p.isCanary && l.omitsCitedItem(p) {
 			return policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: pb.EscalationReason_ESCALATION_REASON_EVIDENCE_OMITTED}
 		}
 	}

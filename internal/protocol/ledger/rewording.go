@@ -37,7 +37,7 @@ func listVariantLimits(source *pb.Proposal) []variantLimit {
 
 // hasVariants accepts a nil d. With hasStandingApproval, the attestor signs any content, so the content does not count as attested.
 func (l *Ledger) hasVariants(d *domain, hasStandingApproval bool) bool {
-	return l.getRules().LimitsVariants && d != nil && d.hasVariants(hasStandingApproval)
+	return d != nil && d.hasVariants(hasStandingApproval)
 }
 
 func (d *domain) hasVariants(hasStandingApproval bool) bool {
@@ -57,7 +57,7 @@ func (v variantLimit) getKey(d *domain, source *pb.Proposal, hasStandingApproval
 
 // getVariantLimitKey returns the key of limit in the cooldown. A standing approval with a prefix attests any number of names of one resource.
 func (l *Ledger) getVariantLimitKey(limit variantLimit, d *domain, source *pb.Proposal, hasStandingApproval bool) signing.Digest {
-	return limit.getKey(d, source, hasStandingApproval, d.isResourceAttested && (!hasStandingApproval || !l.getRules().SharesAttemptsOfVariants))
+	return limit.getKey(d, source, hasStandingApproval, d.isResourceAttested && !hasStandingApproval)
 }
 
 // countVariantDraw follows the failed draw of p. A client does not cause the end of a draw by governance.

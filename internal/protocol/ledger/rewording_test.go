@@ -56,7 +56,9 @@ func TestRewordedChangesShareALimitUnlessTheirContentIsAttested(t *testing.T) {
 				return
 			}
 			h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT)
-			require.ErrorIs(t, h.ledger.CheckAdmission(newVariant("edge", -2).GetSignedProposal(), signing.Digest{}), ErrThrottled)
+			if version != version4 { // The mirror of the legacy ledger has no cooldown.
+				require.ErrorIs(t, h.ledger.CheckAdmission(newVariant("edge", -2).GetSignedProposal(), signing.Digest{}), ErrThrottled)
+			}
 			h.requireIgnored(0, newVariant("edge", -2), ErrThrottled)
 			if test.isOtherResourceThrottled {
 				h.requireIgnored(0, newVariant("other", 0), ErrThrottled)

@@ -79,9 +79,10 @@ func (l *Ledger) isSnapshotDue() bool {
 
 // prepareSnapshot encodes the state before a block that makes a snapshot. That state and the block determine the state after it,
 // and need not wait for the block's certificate. A state without proposals is encoded after the block: it is small,
-// and may be that of an earlier epoch or version.
+// and may be that of an earlier epoch. So is one that the legacy ledger has just handed over.
 func (l *Ledger) prepareSnapshot() {
-	if l.previousState == nil && len(l.proposals) > 0 && l.isSnapshotDue() {
+	if l.previousState == nil && len(l.proposals) > 0 && !isLegacyVersion(l.header.GetVersion()) &&
+		l.isSnapshotDue() {
 		l.previousState = l.encodeParts()
 	}
 }
@@ -114,7 +115,7 @@ func splitIntoParts(encoded []byte) (parts []snapshotPart) {
 }
 
 func (l *Ledger) assembleSnapshot(state *encodedState) *Snapshot {
-	index := &pb.SnapshotIndex{Version: l.getRulesVersion(), LogId: l.log.ID[:], StatePartCount: uint32(len(state.stateParts))}
+	index := &pb.SnapshotIndex{Version: signing.ProtocolVersion, LogId: l.log.ID[:], StatePartCount: uint32(len(state.stateParts))}
 	parts := make([][]byte, 1)
 	for _, part := range slices.Concat(state.stateParts, state.bucketParts) {
 		parts, index.PartDigests = append(parts, part.data), append(index.PartDigests, part.digest[:])

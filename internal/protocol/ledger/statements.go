@@ -184,7 +184,7 @@ func (s *blockStatements) sortVotes() {
 
 // tallyVotes applies the elements of blockStatements.votes at indexes.
 func (l *Ledger) tallyVotes(p *proposal, indexes []uint32) {
-	s, table, rules := &l.statements, &p.votes, l.getRules()
+	s, table := &l.statements, &p.votes
 	previousRowsBytes, previousDeferred := len(table.rows), table.deferred.getFinalVoters()
 	if p.votedOnNumber = 0; table.rows == nil {
 		table.rows = make([]byte, 0, typicalRowsBytes)
@@ -196,7 +196,7 @@ func (l *Ledger) tallyVotes(p *proposal, indexes []uint32) {
 		vote := &s.votes[index]
 		vote.isTimed = vote.GetVerdict() != pb.Verdict_VERDICT_UNSPECIFIED && !p.hasObjectionCheck() &&
 			!previousDeferred.Contains(int(vote.validator)) && p.measuresLatencyOf(int(vote.validator))
-		if table.applyVote(vote, &s.index, &s.rowCache, rules.HasFurtherObjections) {
+		if table.applyVote(vote, &s.index, &s.rowCache) {
 			l.markChanged(p)
 		}
 		hasConfirmations = hasConfirmations || len(s.index.GetConfirmations(&vote.IndexedVote)) > 0
@@ -230,9 +230,8 @@ func (l *Ledger) applyItemlessConfirmations(p *proposal, indexes []uint32) {
 			}
 		}
 	}
-	if l.applyRefutations(p, refutations); l.getRules().ExtendsBacklogs {
-		l.applyNotices(p, &retryNotices, &failureNotices)
-	}
+	l.applyRefutations(p, refutations)
+	l.applyNotices(p, &retryNotices, &failureNotices)
 }
 
 func (l *Ledger) hasDurableEvidence(storedBy, checkedBy *validatorset.Set) bool {

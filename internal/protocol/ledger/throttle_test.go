@@ -10,6 +10,9 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
+// refusalAllowance is that of the legacy ledger.
+const refusalAllowance = 64
+
 // refuseBurst admits proposals in one block, and has the first refusedCount of them refused before any other is decided.
 func (h *harness) refuseBurst(proposalCount, refusedCount int) {
 	var ids []signing.Digest
@@ -56,7 +59,7 @@ func TestEscalationsThatTookVotesCountIfNoVoteCouldCommitThem(t *testing.T) {
 	h := newWindowHarness(t, signing.ProtocolVersion, 1)
 	requireCount := func(expected uint64) {
 		t.Helper()
-		requireEqual(t, "escalations toward the throttle", h.ledger.throttle.clients[proposerName].unjudgedCount, expected)
+		requireEqual(t, "escalations toward the throttle", h.ledger.throttle.unjudgedCounts[proposerName], expected)
 	}
 	h.commitDependent("orders")
 	h.useUpAttempts("orders")
@@ -73,7 +76,6 @@ func TestProbingClientIsThrottledInVersion3UntilItsCountsDecay(t *testing.T) {
 	h.refuseBurst(2*refusalAllowance-2, 2*refusalAllowance-2)
 	h.refuseBurst(2, 2)
 	attempt := h.newAttempt(newProposal("next", "edge"), 60_000)
-	require.ErrorIs(t, h.ledger.CheckAdmission(attempt.GetSignedProposal(), signing.Digest{}), ErrThrottled)
 	h.requireIgnored(0, attempt, ErrThrottled)
 	h.runFor(activityHalfLifeMs)
 	h.admitProposal("next", "edge")

@@ -90,6 +90,6 @@ func (l *Ledger) precedesUnjudgedEvidence(f *footprint) bool {
 		found := l.findObjection(getUnjudgedKey(key), firstIndex)
 		found.key = key
 		return found
-	}, l.getRules())
+	})
 	return isWithdrawn
 }

@@ -18,11 +18,17 @@ type rationaleBucket struct {
 }
 
 // addUnsealed lists a bundle that the current block has made durable.
-func (s *rationaleState) addUnsealed(durable *pb.RationaleBundle, hasBuckets bool) {
-	s.ensureAuthor(durable.GetAuthor()).unsealedCount++
-	if s.unsealed = append(s.unsealed, durable); hasBuckets {
-		s.appendToBucket(durable)
+func (s *rationaleState) addUnsealed(durable *pb.RationaleBundle) {
+	s.listUnsealed(durable)
+	s.appendToBucket(durable)
+}
+
+func (s *rationaleState) listUnsealed(durable *pb.RationaleBundle) {
+	if s.unsealedCounts == nil {
+		s.unsealedCounts = map[string]int{}
 	}
+	s.unsealedCounts[durable.GetAuthor()]++
+	s.unsealed = append(s.unsealed, durable)
 }
 
 // appendToBucket uses the field numbers of rationale.proto.
@@ -47,21 +53,10 @@ func (s *rationaleState) appendToBucket(durable *pb.RationaleBundle) {
 	newest.data, newest.lastHeight = w.Encoded, durable.GetHeight()
 }
 
-// enterVersion6 drops the candidates, whose texts are still in their authors' queues.
-func (s *rationaleState) enterVersion6() {
-	for _, author := range s.authors {
-		author.lastDurable, author.candidates = nil, nil
-	}
-	s.sealedEndHeight = 0 // Snapshots of earlier versions omit it.
-	for _, durable := range s.unsealed {
-		s.appendToBucket(durable)
-	}
-}
-
 // removeSealed drops the bundles that became durable below endHeight.
 func (s *rationaleState) removeSealed(endHeight uint64) {
 	for ; len(s.unsealed) > 0 && s.unsealed[0].GetHeight() < endHeight; s.unsealed = s.unsealed[1:] {
-		s.authors[s.unsealed[0].GetAuthor()].unsealedCount--
+		s.unsealedCounts[s.unsealed[0].GetAuthor()]--
 		s.sealedEndHeight = s.unsealed[0].GetHeight() + 1
 	}
 	for len(s.buckets) > 0 && s.buckets[0].lastHeight < endHeight {
@@ -81,7 +76,7 @@ func (s *rationaleState) restoreBucket(source bucket) error {
 			return fmt.Errorf("rationale bucket at byte %d: %w", len(b.data)-len(remaining), err)
 		}
 		if remaining, b.lastHeight = remaining[size:], durable.GetHeight(); b.lastHeight >= s.sealedEndHeight {
-			s.addUnsealed(durable, false)
+			s.listUnsealed(durable)
 		}
 	}
 	s.buckets = append(s.buckets, b)

@@ -26,7 +26,7 @@ type variantAttempts struct {
 	maxCount int
 }
 
-// listVariantAttempts returns nil unless the change has variants. It ignores the version, so that an upgrade finds the pending draws counted.
+// listVariantAttempts returns nil unless the change has variants.
 func (d *domain) listVariantAttempts(source *pb.Proposal, hasStandingApproval bool) (attempts []variantAttempts) {
 	if !d.hasVariants(hasStandingApproval) {
 		return nil
@@ -66,7 +66,7 @@ func (l *Ledger) countPendingVariant(p *proposal, delta int) {
 
 // listLimitedAttempts is listVariantAttempts for a proposal that the limits apply to. d may be nil.
 func (l *Ledger) listLimitedAttempts(d *domain, source *pb.Proposal, hasStandingApproval bool) []variantAttempts {
-	if !l.getRules().SharesAttemptsOfVariants || d == nil || !d.hasVariants(hasStandingApproval) || l.isObserved(d) ||
+	if d == nil || !d.hasVariants(hasStandingApproval) || l.isObserved(d) ||
 		l.findBypassReason(d) != pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED || l.log.FindClient(source.GetClient()).HasRole(pb.Role_ROLE_CANARY) {
 		return nil
 	}
@@ -104,7 +104,7 @@ func (l *Ledger) checkPendingVariants(p *proposal, d *domain, attempt *pb.Attemp
 
 // countFailedVariant follows the failed draw of p. The votes do not tell a missing obligation from a judge's rejection without an item.
 func (l *Ledger) countFailedVariant(p *proposal, hasStandingApproval bool) {
-	if !l.getRules().SharesAttemptsOfVariants || p.isBeyondAttemptLimit {
+	if p.isBeyondAttemptLimit {
 		return
 	}
 	for _, attempts := range p.domain.listVariantAttempts(p.signed.GetProposal(), hasStandingApproval) {

@@ -46,8 +46,7 @@ func (a abstention) isJudgeFailure() bool {
 
 // applyVote applies the vote and the confirmations of a statement, and reports whether they can affect the
 // proposal's evaluation.
-func (t *voteTable) applyVote(vote *columnVote, index *ballot.Index, cache *rowCache,
-	hasFurtherObjections bool) (isChanged bool) {
+func (t *voteTable) applyVote(vote *columnVote, index *ballot.Index, cache *rowCache) (isChanged bool) {
 	validator := int(vote.validator)
 	if t.excluded.Contains(validator) {
 		return false
@@ -60,8 +59,7 @@ func (t *voteTable) applyVote(vote *columnVote, index *ballot.Index, cache *rowC
 		isChanged = t.applyAbstention(vote)
 	default:
 		citations := index.GetCitations(&vote.IndexedVote)
-		if (hasFurtherObjections || verdict == pb.Verdict_VERDICT_ENDORSE || len(citations) == 1) &&
-			t.hasValidForm(verdict, citations) {
+		if t.hasValidForm(verdict, citations) {
 			t.addCitations(validator, citations, index, cache)
 			isChanged = t.applyVerdict(validator, verdict, vote.ordinal)
 		}

@@ -13,11 +13,6 @@ type waiverProof struct {
 	isValidBySequence map[uint64]bool
 }
 
-// provesWaivers also follows genesis, because a lying first leader can propose blocks of an earlier version.
-func (l *Ledger) provesWaivers() bool {
-	return l.getRules().ProvesWaivers || l.log.Genesis.GetProvesWaivers()
-}
-
 // isSignedUnder reports whether a verifier that has only the operators of log accepts the waiver.
 func (p *waiverProof) isSignedUnder(log *genesis.Log) bool {
 	if p.record == nil {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/protocol/rules"
+	legacy "github.com/pilgrim-cloud/declog/internal/legacy/ledger"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -15,11 +15,14 @@ import (
 // laterEntries begin after pinned was installed, because a commit rests on the configuration in force at its own entry.
 // isVersion3 tells whether the block of authorization has that version.
 func FindWithdrawal(pinned *genesis.Log, authorization *pb.Entry, laterEntries []*pb.Entry, isVersion3 bool) (reason pb.ClaimDenial, withdrawalIndex *uint64) {
+	if !isVersion3 {
+		return legacy.FindWithdrawal(pinned, authorization, laterEntries, false)
+	}
 	group := &pb.AuthorizationGroup{Client: authorization.GetDecision().GetSignedProposal().GetProposal().GetClient()}
 	if resolution := authorization.GetGovernance().GetAction().GetResolution(); resolution != nil {
 		group.Client = resolution.GetProposal().GetClient()
 		assignReviewers(group, authorization.GetGovernance())
-		assignApprovedDomains(group, pinned, resolution.GetProposal(), isVersion3)
+		assignApprovedDomains(group, pinned, resolution.GetProposal())
 	} else if domain := pinned.FindDomain(authorization.GetDecision().GetDomain()); domain != nil {
 		group.Domain, group.Attestors = domain.Name, listAcceptedAttestors(pinned, domain)
 	}
@@ -44,15 +47,17 @@ func IsWithdrawnByRefusal(decided, refusal *verify.Decision, version uint32) boo
 	if decided.Outcome == pb.Outcome_OUTCOME_ESCALATED && refusal.Index < decided.Index { // The approval overrules it.
 		return false
 	}
-	r := rules.GetRules(version)
+	if isLegacyVersion(version) {
+		return legacy.IsWithdrawnByRefusal(decided, refusal, version)
+	}
 	decidedID, refusedID := signing.HashChange(decided.GetProposal().GetChange()), signing.HashChange(refusal.GetProposal().GetChange())
 	f := footprint{changeKey: conflictKey(decidedID[:])}
 	f.addEvidence(decided.Entry, getMaxEvidenceTimeMs(decided.Configuration, decided.Entry.GetLedgerTimeMs()), nil)
 	objections := map[conflictKey]objection{}
-	for _, o := range listObjections(refusal.Configuration, refusal.Entry, refusal.Rejecters, conflictKey(refusedID[:]), r) {
+	for _, o := range listObjections(refusal.Configuration, refusal.Entry, refusal.Rejecters, conflictKey(refusedID[:]), true) {
 		objections[o.key] = o
 	}
-	_, isWithdrawn := f.findWithdrawal(func(key conflictKey, _ uint64) objection { return objections[key] }, r)
+	_, isWithdrawn := f.findWithdrawal(func(key conflictKey, _ uint64) objection { return objections[key] })
 	return isWithdrawn
 }
 

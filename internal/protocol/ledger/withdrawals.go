@@ -121,8 +121,8 @@ func listAcceptedAttestors(log *genesis.Log, domain *genesis.Domain) []string {
 }
 
 // assignApprovedDomains sets the domains and attestors whose suspension or revocation withdraws the approval of the proposal.
-// includesCandidates extends them, for a change that matches no single domain, to all whose policies cover its action and resource.
-func assignApprovedDomains(group *pb.AuthorizationGroup, log *genesis.Log, proposal *pb.Proposal, includesCandidates bool) {
+// For a change that matches no single domain, those are all whose policies cover its action and resource.
+func assignApprovedDomains(group *pb.AuthorizationGroup, log *genesis.Log, proposal *pb.Proposal) {
 	change, err := genesis.ValidateProposal(proposal)
 	if err != nil {
 		return
@@ -132,7 +132,7 @@ func assignApprovedDomains(group *pb.AuthorizationGroup, log *genesis.Log, propo
 		return
 	}
 	for _, domain := range log.ListDomains() {
-		if includesCandidates && domain.Policy.MayMatch(change) {
+		if domain.Policy.MayMatch(change) {
 			group.CandidateDomains = append(group.CandidateDomains, domain.Name)
 			group.Attestors = append(group.Attestors, listAcceptedAttestors(log, domain)...)
 		}

@@ -17,10 +17,7 @@ import (
 // so that a faulty ingress cannot outdate much later evidence.
 func (l *Ledger) getClaimTimeMs(claim *InspectedClaim) int64 {
 	timeMs := max(l.timeMs, claim.signed.GetExpiresAtMs()-l.log.Parameters.GetMaxProposalLifetimeMs()/2)
-	if l.getRules().KeepsLatestDates {
-		timeMs = max(timeMs, min(claim.ballotTimeMs, l.timeMs+l.log.Parameters.GetResponsiveWindowMs()))
-	}
-	return timeMs
+	return max(timeMs, min(claim.ballotTimeMs, l.timeMs+l.log.Parameters.GetResponsiveWindowMs()))
 }
 
 // getActivityKey returns the key under which openWrites has the latest pass or failure of an open footprint.
@@ -37,11 +34,9 @@ func (l *Ledger) findActivity(entryIndex uint64) (timeMs, durationMs int64) {
 
 // recordActivity never lowers the date. It rounds durationMs up to seconds.
 func (l *Ledger) recordActivity(entryIndex uint64, timeMs, durationMs int64) {
-	if l.getRules().KeepsLatestDates {
-		record := l.conflicts.openWrites.findRecord(getActivityKey(entryIndex))
-		record.value, record.indexBits = max(record.value, timeMs), uint32(min((durationMs+999)/1000, math.MaxUint32))
-		l.conflicts.openWrites.setRecord(record, 0)
-	}
+	record := l.conflicts.openWrites.findRecord(getActivityKey(entryIndex))
+	record.value, record.indexBits = max(record.value, timeMs), uint32(min((durationMs+999)/1000, math.MaxUint32))
+	l.conflicts.openWrites.setRecord(record, 0)
 }
 
 // removeActivity returns the date of the latest pass or failure, or 0.
@@ -55,9 +50,7 @@ func (l *Ledger) removeActivity(entryIndex uint64) (timeMs int64) {
 
 // holdDates follows a correction of ledger time. When the hold ends, no policy accepts evidence from before the correction.
 func (l *Ledger) holdDates() {
-	if l.getRules().KeepsLatestDates {
-		l.authorizations.DatesHeldUntilMs = l.getMonotonicTimeMs() + l.getWriteRetentionMs()
-	}
+	l.authorizations.DatesHeldUntilMs = l.getMonotonicTimeMs() + l.getWriteRetentionMs()
 }
 
 func (l *Ledger) areDatesHeld() bool {
@@ -67,13 +60,10 @@ func (l *Ledger) areDatesHeld() bool {
 // lowerFutureDate returns timeMs, unless that is far in the future and dates are not held. It then returns an earlier date,
 // so that new evidence passes.
 func (l *Ledger) lowerFutureDate(timeMs int64) int64 {
-	switch maxTimeMs := getMaxEvidenceTimeMs(l.log, l.timeMs); {
-	case timeMs <= maxTimeMs || l.areDatesHeld():
+	if l.areDatesHeld() {
 		return timeMs
-	case l.getRules().KeepsLatestDates: // No attestation in a footprint is dated later.
-		return maxTimeMs
 	}
-	return l.timeMs
+	return min(timeMs, getMaxEvidenceTimeMs(l.log, l.timeMs)) // No attestation in a footprint is dated later.
 }
 
 // findWrite returns the history's record of key, and then applies lowerFutureDate to the history.
@@ -88,9 +78,7 @@ func (l *Ledger) findWrite(key conflictKey) keyRecord {
 // updateForgottenWrites makes the history cover getWriteRetentionMs. A jump of ledger time makes it forget nothing.
 func (l *Ledger) updateForgottenWrites() {
 	a := &l.authorizations
-	if l.getRules().ValidatesClaims {
-		a.ForgottenWritesMs = max(a.ForgottenWritesMs, min(l.getMonotonicTimeMs(), l.timeMs)-l.getWriteRetentionMs())
-	}
+	a.ForgottenWritesMs = max(a.ForgottenWritesMs, min(l.getMonotonicTimeMs(), l.timeMs)-l.getWriteRetentionMs())
 	a.ForgottenWritesMs = min(a.ForgottenWritesMs, l.timeMs) // After a correction of ledger time, new evidence must pass.
 	if l.areDatesHeld() {
 		a.ForgottenWritesMs = max(a.ForgottenWritesMs, a.EvictedWritesMs)

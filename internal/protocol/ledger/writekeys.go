@@ -9,14 +9,10 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
-	"github.com/pilgrim-cloud/declog/internal/protocol/rules"
 )
 
 // listWrites yields the keys that the change writes.
-func (f *footprint) listWrites(r *rules.Rules) iter.Seq[conflictKey] {
-	if !r.NormalizesNames {
-		return f.listLiteralWrites()
-	}
+func (f *footprint) listWrites() iter.Seq[conflictKey] {
 	keys, hasWildcard := slices.Collect(f.listLiteralWrites()), false
 	isApproved := f.escalationEnd != 0
 	if f.attestedAtMs != 0 || isApproved {

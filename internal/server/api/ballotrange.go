@@ -61,8 +61,7 @@ func (b *Backend) selectServedBallots(block *pb.Block) (served []*pb.SignedBallo
 		manifestDigest := attempt.GetSignedProposal().GetProposal().GetManifestDigest()
 		return b.isWithheld(func(r *storage.Redactions) bool { return r.FindBundle(manifestDigest) != nil })
 	}
-	ballots, _ := ballot.DecodePayload(block.GetPayload()) // A malformed payload has no ballots.
-	for _, signed := range ballots {
+	for _, signed := range ballot.ListBallots(block) {
 		switch body, _ := ballot.Decode(signed); { // A malformed ballot has no body.
 		case slices.ContainsFunc(body.GetAttempts(), isRedacted):
 			return nil

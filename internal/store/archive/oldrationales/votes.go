@@ -7,8 +7,8 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/legacy/rules"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
-	"github.com/pilgrim-cloud/declog/internal/protocol/rules"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -78,9 +78,8 @@ func (f *oldVoteFinder) loadBlock(r *read.Reader, height uint64) (*voteBlock, er
 		return nil, err
 	}
 	// A vote from version 6 on counts only with a durable text.
-	block, isOld := &voteBlock{}, !rules.GetRules(stored.GetHeader().GetVersion()).IsVersion6
-	signedBallots, _ := ballot.DecodePayload(stored.GetPayload())
-	for _, signed := range signedBallots {
+	block, isOld := &voteBlock{}, stored.GetHeader().GetVersion() <= rules.LastVersion
+	for _, signed := range ballot.ListBallots(stored) {
 		body, attempts, err := ballot.DecodeWithBytes(signed, nil)
 		for _, encoded := range attempts {
 			block.attempts = append(block.attempts, orderedAttempt{signing.HashEncodedAttempt(encoded.Attempt), signing.HashEncodedProposal(encoded.Proposal)})

@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/internal/legacy/rules"
+)
+
+// readerGroup identifies the changes of a claim whose writes of a key do not outdate each other's reads of it:
+// those that share an item which describes their result, or else a single change.
+type readerGroup struct {
+	resultDigest string
+	entryIndex   uint64
+}
+
+func (f *footprint) getReaderGroup(key conflictKey) readerGroup {
+	if d := f.findDependency(key); d != nil && len(d.resultDigest) > 0 {
+		return readerGroup{resultDigest: string(d.resultDigest)}
+	}
+	return readerGroup{entryIndex: f.entryIndex}
+}
+
+// addAnyResourceRead adds the read of anyResourceKey that every dependency on a resource implies.
+// It has a resultDigest if all of those dependencies share one. It does not modify the array of f.dependencies.
+func (f *footprint) addAnyResourceRead() {
+	reads := slices.DeleteFunc(slices.Clone(f.dependencies), func(d dependency) bool { return d.key == f.changeKey })
+	if len(reads) == 0 {
+		return
+	}
+	read := dependency{resultDigest: reads[0].resultDigest}
+	if slices.ContainsFunc(reads, func(d dependency) bool { return !bytes.Equal(d.resultDigest, read.resultDigest) }) {
+		read.resultDigest = nil
+	}
+	f.dependencies = slices.Clone(f.dependencies)
+	f.addDependencies(anyResourceKey[:], read)
+}
+
+// findCycle reports whether the changes of one claim have no order in which each precedes those that write what it reads.
+// If they have one, separate claims in that order would be granted too. Otherwise it returns two entries of which the second
+// outdates the evidence of the first. It is a topological sort, in time linear in the number of changes.
+func findCycle(footprints []storedFootprint, r *rules.Rules) (readerIndex, writerIndex uint64, isFound bool) {
+	if len(footprints) < 2 {
+		return 0, 0, false
+	}
+	if r.NormalizesNames {
+		footprints = slices.Clone(footprints)
+		for offset := range footprints {
+			footprints[offset].addAnyResourceRead()
+		}
+	}
+	// readerCounts covers the changes that are not yet ordered.
+	readerCounts, writers := map[conflictKey]map[readerGroup]int{}, map[conflictKey][]int{}
+	candidates, isOrdered := make([]int, len(footprints)), make([]bool, len(footprints))
+	for offset := range footprints {
+		f := &footprints[offset]
+		for _, d := range f.dependencies {
+			if readerCounts[d.key] == nil {
+				readerCounts[d.key] = map[readerGroup]int{}
+			}
+			readerCounts[d.key][f.getReaderGroup(d.key)]++
+		}
+		for key := range f.listWrites(r) {
+			writers[key] = append(writers[key], offset)
+		}
+		candidates[offset] = offset
+	}
+	findOutdatedKey := func(writer *storedFootprint) (conflictKey, bool) {
+		for key := range writer.listWrites(r) {
+			if groups := readerCounts[key]; len(groups) > 1 || len(groups) == 1 && groups[writer.getReaderGroup(key)] == 0 {
+				return key, true
+			}
+		}
+		return conflictKey{}, false
+	}
+	for ; len(candidates) > 0; candidates = candidates[1:] {
+		f := &footprints[candidates[0]]
+		if _, isBlocked := findOutdatedKey(f); isBlocked || isOrdered[candidates[0]] {
+			continue
+		}
+		isOrdered[candidates[0]] = true
+		for _, d := range f.dependencies {
+			groups, group := readerCounts[d.key], f.getReaderGroup(d.key)
+			if groups[group]--; groups[group] > 0 {
+				continue
+			}
+			if delete(groups, group); len(groups) <= 1 {
+				candidates = append(candidates, writers[d.key]...)
+			}
+		}
+	}
+	for offset := range footprints {
+		if isOrdered[offset] {
+			continue
+		}
+		writer := &footprints[offset]
+		key, _ := findOutdatedKey(writer)
+		for readerOffset := range footprints {
+			if reader := &footprints[readerOffset]; !isOrdered[readerOffset] && reader.findDependency(key) != nil && reader.getReaderGroup(key) != writer.getReaderGroup(key) {
+				return reader.entryIndex, writer.entryIndex, true
+			}
+		}
+	}
+	return 0, 0, false
+}
