@@ -74,7 +74,7 @@ func TestOneRefusingHolderWithoutASpareStopsNoCommit(t *testing.T) {
 			}
 			return message
 		})
-		s.requireCommitWithAllRationales(ingress, 3*time.Second)
+		s.requireCommitWithAllRationales(ingress, 1500*time.Millisecond)
 		s.requireCommitWithAllRationales(ingress, time.Second)
 		isRefusing = false
 		s.runFor(3 * time.Second)

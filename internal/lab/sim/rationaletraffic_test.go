@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -14,7 +12,6 @@ import (
 
 func TestSlowRoundsCauseNoFurtherCopiesOfRationales(t *testing.T) {
 	const byzantineCount = 2
-	var repetitionErr error
 	runWithoutHeal(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 16, byzantineCount: byzantineCount})
 		s.runFor(time.Second)
@@ -44,12 +41,12 @@ func TestSlowRoundsCauseNoFurtherCopiesOfRationales(t *testing.T) {
 				}
 			}
 		}
-		expectedCopyCount := 2 * byzantineCount * batchCount
-		expectedShardCount := (len(s.nodes) - 1 - 2*byzantineCount) * batchCount
-		if batchCount < 2*len(s.nodes) || copyCount != expectedCopyCount || shardCount != expectedShardCount {
+		expectedCopyCount := 2 * byzantineCount * len(roots)
+		expectedShardCount := (len(s.nodes) - 1 - 2*byzantineCount) * len(roots)
+		if len(roots) < 2*len(s.nodes) || batchCount < len(roots) || copyCount != expectedCopyCount || shardCount != expectedShardCount {
 			s.failf(
 				"%d batches took %d copies and %d shards, expected two batches per validator, %d copies and %d shards",
-				batchCount,
+				len(roots),
 				copyCount,
 				shardCount,
 				expectedCopyCount,
@@ -59,9 +56,5 @@ func TestSlowRoundsCauseNoFurtherCopiesOfRationales(t *testing.T) {
 		if slices.ContainsFunc(s.listSignedTexts(s.checker.entries[1:]...), signedText.isInline) {
 			s.failf("a text is inline, expected all in batches")
 		}
-		if expected := 2 * byzantineCount * len(roots); copyCount != expected {
-			repetitionErr = fmt.Errorf("%d roots took %d copies, expected %d", len(roots), copyCount, expected)
-		}
 	})
-	knownbug.ExpectFailure(t, "V6-101", repetitionErr, "roots took")
 }

@@ -15,6 +15,8 @@ const (
 	// A batch is late after lateTimeout, provided that lateBlockCount blocks after its own could have made it durable.
 	// So neither slow rounds nor the loss of the quorum make it late.
 	lateTimeout, lateBlockCount = 2 * time.Second, 2
+	// quickLateTimeout replaces lateTimeout while so few texts wait that they cost the leader little.
+	quickLateTimeout = time.Second
 	// maxFailedTermCount terms without a durable batch may leave no lateTimeout within the 10 s from a heal to a
 	// commit, unless they have taken less than maxFailedTime.
 	maxFailedTermCount, maxFailedTime = 2, 2 * time.Second
@@ -57,6 +59,8 @@ type Author struct {
 	hasEnteredTerm  bool
 	// proposedHeight is that of the latest proposed block. cutHeight is its value at the latest batch with votes.
 	proposedHeight, cutHeight uint64
+	// No busy author cuts a batch within cutDelay of cutAt, the time of the latest one with votes.
+	cutAt, cutDelay time.Duration
 	// isQueueNext reserves the next ballot for the queue, which would otherwise starve under load.
 	isQueueNext    bool
 	truncatedCount uint64
@@ -71,6 +75,8 @@ type sentBatch struct {
 	sentAt     time.Duration
 	// isAdmitted and isOvertaken are set once a finalized block has admitted it, and made a later batch durable.
 	isAdmitted, isOvertaken bool
+	// isOfTerm is set until the term in which it was announced has ended.
+	isOfTerm bool
 }
 
 // NewAuthor restores the votes that an earlier run has stored.
@@ -125,6 +131,9 @@ func (a *Author) EnterTerm() {
 	if a.hasEnteredTerm {
 		a.failedTermCount++
 	}
+	for _, batch := range a.batches {
+		batch.isOfTerm = false
+	}
 	hasFailed := a.failedTermCount >= maxFailedTermCount && a.config.GetElapsed()-a.durableAt >= maxFailedTime
 	a.hasEnteredTerm, a.isStalled = true, a.isStalled || hasFailed
 }
@@ -174,6 +183,12 @@ func (a *Author) handleDurable(durable ledger.OrderedRationales, height uint64) 
 	a.removeBatch(index)
 }
 
+// isPushedInTerm finds a batch whose ballot was given up as overdue. The leader may order that ballot all the same.
+// A new term is a sign of lost messages, so its ballots push their batches again.
+func (a *Author) isPushedInTerm(root signing.Digest) bool {
+	return slices.ContainsFunc(a.batches, func(batch *sentBatch) bool { return batch.root == root && batch.isOfTerm })
+}
+
 // findBatch returns an index in batches, or -1.
 func (a *Author) findBatch(ordered ledger.OrderedRationales) int {
 	if ordered.Author != a.config.Self {
@@ -214,14 +229,20 @@ func (a *Author) queueSection(section *Section) {
 func (a *Author) RunMaintenance() {
 	a.writer.flushGroup() // No ballot takes a group whose proposals have ended.
 	now, height := a.config.GetElapsed(), a.config.Ledger.GetCheckpoint().GetHeight()
+	timeout, validatorCount := lateTimeout, a.config.Log.Committee.GetSize()
+	if a.writer.byteCount <= min(leaderBytesPerSecond/(validatorCount*validatorCount), maxOrderingPushBytes) {
+		timeout = quickLateTimeout
+	}
 	for index, batch := range slices.Backward(a.batches) {
-		if now < batch.sentAt+lateTimeout || !a.config.Outbox.IsSettled(batch.sequence) {
+		if now < batch.sentAt+timeout || !a.config.Outbox.IsSettled(batch.sequence) {
 			continue
 		}
 		if pending := a.findPending(batch.root); pending == nil {
-			a.removeBatch(index)
+			if now >= batch.sentAt+lateTimeout {
+				a.removeBatch(index)
+			}
 		} else if height >= pending.Position.Height+lateBlockCount {
-			a.failBatch(index, "too few holders have acknowledged it within "+lateTimeout.String())
+			a.failBatch(index, "too few holders have acknowledged it within "+timeout.String())
 		}
 	}
 }

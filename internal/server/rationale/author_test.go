@@ -85,13 +85,55 @@ func TestLateBatchMakesTextsInlineUntilABatchIsDurable(t *testing.T) {
 	r.requireCarrier(r.buildBallot(false, r.addSection()), "batch")
 }
 
-func TestBatchIsNotLateBeforeItsTimeout(t *testing.T) {
+func TestBatchIsLateSoonerIfFewTextsWait(t *testing.T) {
+	t.Parallel()
+	for sectionCount, timeout := range map[int]time.Duration{1: quickLateTimeout, 200: lateTimeout} {
+		r := newScriptedReplica(t)
+		var sections []*Section
+		for range sectionCount {
+			sections = append(sections, r.addSection())
+		}
+		r.admitBatch(r.buildBallot(false, sections...))
+		r.now, r.height = timeout-1, r.height+100
+		if r.author.RunMaintenance(); !sections[0].AwaitsBatch() {
+			t.Errorf("the batch of %d texts is late before %v", sectionCount, timeout)
+		}
+		r.now++
+		if r.author.RunMaintenance(); sections[0].AwaitsBatch() {
+			t.Errorf("the batch of %d texts is not late after %v", sectionCount, timeout)
+		}
+	}
+}
+
+func TestBatchOfAnOverdueBallotIsPushedAgainOnlyInANewTerm(t *testing.T) {
+	t.Parallel()
 	r := newScriptedReplica(t)
 	section := r.addSection()
-	r.admitBatch(r.buildBallot(false, section))
-	r.now, r.height = lateTimeout-1, r.height+100
-	if r.author.RunMaintenance(); !section.AwaitsBatch() {
-		t.Error("the batch is late before lateTimeout")
+	first := r.buildBallot(false, section)
+	r.requireCarrier(first, "batch")
+	repeated := r.buildBallot(false, section)
+	if !bytes.Equal(repeated.GetRationaleBatch(), first.GetRationaleBatch()) || len(r.pushes) > 0 {
+		t.Fatalf("the repetition has the batch %x and %d pushes, expected %x and none",
+			repeated.GetRationaleBatch(), len(r.pushes), first.GetRationaleBatch())
+	}
+	r.author.EnterTerm()
+	r.requireCarrier(r.buildBallot(false, section), "batch")
+}
+
+func TestVotesOfASlowJudgeShareFewerBatches(t *testing.T) {
+	t.Parallel()
+	for judgeTime, delay := range map[time.Duration]time.Duration{
+		400 * time.Millisecond: 50 * time.Millisecond, time.Minute: maxCutDelay,
+	} {
+		r := newScriptedReplica(t)
+		r.now = time.Second
+		r.author.SetJudgeTime(judgeTime)
+		r.requireCarrier(r.buildBallot(false, r.addSection()), "batch")
+		section := r.addSection()
+		r.now += delay - 1
+		r.requireCarrier(r.buildBallot(false, section), "nothing")
+		r.now++
+		r.requireCarrier(r.buildBallot(false, section), "batch")
 	}
 }
 

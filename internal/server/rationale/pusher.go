@@ -5,6 +5,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -48,9 +49,15 @@ func (p *pusher) chooseCheckers() validatorset.Set {
 }
 
 // pushBatch is called while the ballot with its result is built. The pushes leave after that ballot and its block vote.
-func (p *pusher) pushBatch(ciphertexts [][]byte, heights *pb.RationaleHeights) ballot.RationaleBatch {
+// It sends none if isPushed, which may be nil, reports that the members have the root.
+func (p *pusher) pushBatch(
+	ciphertexts [][]byte, heights *pb.RationaleHeights, isPushed func(root signing.Digest) bool,
+) ballot.RationaleBatch {
 	packed := packBundle(ciphertexts, heights)
 	encoding, shards := p.holder.coder.Encode(packed)
+	if isPushed != nil && isPushed(signing.Digest(encoding.GetShardRoot())) {
+		return ballot.NewRationaleBatch(encoding, heights)
+	}
 	self, checkers := p.config.Self, p.chooseCheckers()
 	p.config.Scheduler.RunAfter(0, func() {
 		p.holder.storeShard(shards[self], encoding.GetPackedSize(), true)

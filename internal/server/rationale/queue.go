@@ -67,7 +67,7 @@ func (q *queueSender) pushBatch(rationales []storage.QueuedRationale) ballot.Rat
 		}
 		ciphertexts[index], heights = queued.Ciphertext, format.JoinRationaleHeights(heights, added)
 	}
-	batch := q.pusher.pushBatch(ciphertexts, heights)
+	batch := q.pusher.pushBatch(ciphertexts, heights, nil)
 	q.retryAt = q.config.GetElapsed() + lateTimeout
 	if len(q.textCounts) > 0 { // The holders' quotas refund no failed push.
 		q.retryAt += time.Duration(batch.PackedSize) * time.Second / pushQuotaBytesPerSecond

@@ -3,6 +3,7 @@ package rationale
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -16,6 +17,9 @@ const (
 	maxInlineQuotaBytes = 3 << 20
 	// validatorsPerIntervalBlock is the number of validators for which the interval of batches grows by one block.
 	validatorsPerIntervalBlock = 32
+	// Beside a slow judge, a vote may wait for its batch for a part of the judge's time, up to maxCutDelay.
+	// Each batch costs a message and a stored shard at every validator.
+	judgeTimeDivisor, maxCutDelay = 8, 100 * time.Millisecond
 )
 
 // GetBatchInterval returns the number of blocks from one batch of a busy author to its next. All authors cut theirs
@@ -47,11 +51,16 @@ func (a *Author) StartSelection(isUrgent bool) Selection {
 	return Selection{author: a}
 }
 
+// SetJudgeTime takes the mean duration of this validator's judge calls.
+func (a *Author) SetJudgeTime(judgeTime time.Duration) {
+	a.cutDelay = min(judgeTime/judgeTimeDivisor, maxCutDelay)
+}
+
 // isCutDue also holds for the first batch of an interval, so a light load never waits.
 func (a *Author) isCutDue() bool {
 	interval := GetBatchInterval(a.config.Log.Committee.GetSize())
-	return a.proposedHeight%interval == 0 || a.proposedHeight/interval != a.cutHeight/interval ||
-		!a.config.HasUnfinalizedContent()
+	isCutHeight := a.proposedHeight%interval == 0 || a.proposedHeight/interval != a.cutHeight/interval
+	return isCutHeight && a.config.GetElapsed() >= a.cutAt+a.cutDelay || !a.config.HasUnfinalizedContent()
 }
 
 // getBatchCapacity returns the bytes of ciphertext that the ledger would admit in a further batch.
@@ -115,14 +124,14 @@ func (s *Selection) FinishBallot(body *pb.Ballot, sequence uint64) {
 			a.queueSection(s.sections[0]) // Only a batch can end the stall.
 		}
 	} else {
-		batch := a.pusher.pushBatch(ciphertexts, nil)
+		batch := a.pusher.pushBatch(ciphertexts, nil, a.isPushedInTerm)
 		for _, section := range s.sections {
 			section.batchCount++
 		}
-		body.RationaleBatch, a.cutHeight = batch.Encode(), a.proposedHeight
+		body.RationaleBatch, a.cutHeight, a.cutAt = batch.Encode(), a.proposedHeight, a.config.GetElapsed()
 		a.batches = append(a.batches, &sentBatch{
 			root: batch.ShardRoot, packedSize: int64(batch.PackedSize), sections: s.sections,
-			sequence: sequence, sentAt: a.config.GetElapsed(),
+			sequence: sequence, sentAt: a.config.GetElapsed(), isOfTerm: true,
 		})
 	}
 	a.isQueueNext = a.HasUnsent()
