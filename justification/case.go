@@ -41,6 +41,7 @@ type Case struct {
 	passedInputs []predicateInput
 	// datedRecords holds the results of listDatedRecords, by the index of the obligation.
 	datedRecords [][]datedRecord
+	recordIndex  recordIndex
 	// hasRecordCost is set once checkRecordCost has computed exceedsRecordCost.
 	hasRecordCost, exceedsRecordCost bool
 	// inapplicable holds the names of the obligations whose conditions are false, once evaluateConditions has run.
@@ -52,6 +53,8 @@ type Case struct {
 	searchSupport sync.Once
 	// retained is nil until UnloadCase.
 	retained *retainedChecks
+	// recycleBundle is the argument of UnloadCase, until FinishReading.
+	recycleBundle func()
 }
 
 type citationKey struct {
@@ -125,10 +128,14 @@ func (c *Case) IsApplicable(obligation *pb.Obligation) bool {
 // ParseItem returns the JSON document in the item with the given 1-based number, which must exist.
 // The document has valid UTF-8 and no duplicate keys.
 func (c *Case) ParseItem(item uint32) (gjson.Result, error) {
+	parsed := c.lockAndParseItem(item)
+	return parsed.root, parsed.err
+}
+
+func (c *Case) lockAndParseItem(item uint32) *parsedItem {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	parsed := c.parseItemLocked(item)
-	return parsed.root, parsed.err
+	return c.parseItemLocked(item)
 }
 
 func (c *Case) parseItemLocked(item uint32) *parsedItem {
@@ -234,6 +241,9 @@ func (c *Case) checkPredicate(key citationKey, value gjson.Result) error {
 
 // evaluateMemoized is evaluatePredicate for c.Policy, and skips an evaluation whose input has passed before. It requires c.mutex.
 func (c *Case) evaluateMemoized(key citationKey, value gjson.Result) error {
+	if group := c.findGroup(key, value); group != nil {
+		return c.evaluateRecord(c.Policy, key, value, group, false).err
+	}
 	// The size of an attested value selects the cost limit, so it is an input even if the predicate does not read it.
 	if predicate, err := c.Policy.predicates[key.obligation-1](); err == nil && !predicate.readsValue && !c.requiresAttestation(key) {
 		if err := checkValueLimits(value.Raw, MaxValueBytes); err != nil {
@@ -245,7 +255,7 @@ func (c *Case) evaluateMemoized(key citationKey, value gjson.Result) error {
 	if slices.Contains(c.passedInputs, input) {
 		return nil
 	}
-	err := c.evaluatePredicate(c.Policy, key, value, nil)
+	err := c.evaluatePredicate(c.Policy, key, value, false).err
 	if err == nil && len(c.passedInputs) < maxMemoizedCitations {
 		if c.passedInputs == nil {
 			c.passedInputs = make([]predicateInput, 0, 2*len(c.Policy.predicates))
@@ -255,17 +265,19 @@ func (c *Case) evaluateMemoized(key citationKey, value gjson.Result) error {
 	return err
 }
 
-// evaluatePredicate takes c.Policy or its subject policy. totalCost may be nil.
-func (c *Case) evaluatePredicate(policy *Policy, key citationKey, value gjson.Result, totalCost *uint64) error {
+// evaluatePredicate takes c.Policy or its subject policy. With isCounted, the cost limit is maxLargeRecordCost.
+func (c *Case) evaluatePredicate(policy *Policy, key citationKey, value gjson.Result, isCounted bool) evaluation {
 	if err := checkValueLimits(value.Raw, c.getMaxValueBytes(key)); err != nil {
-		return err
+		return evaluation{isDone: true, err: err}
 	}
 	predicate, err := policy.predicates[key.obligation-1]()
 	if err != nil {
-		return err
+		return evaluation{isDone: true, err: err}
 	}
-	return predicate.evaluate(&activation{
+	variables := activation{
 		policy: policy, change: c.Change, value: convertValue(value, c.Change.isVersion1), valueSize: max(len(value.Raw), len(value.Str)),
-		limitsOperands: !c.IsDecided, isValueAttested: c.requiresAttestation(key), totalCost: totalCost,
-	})
+		limitsOperands: !c.IsDecided, isValueAttested: c.requiresAttestation(key), isCounted: isCounted,
+	}
+	err = predicate.evaluate(&variables)
+	return evaluation{isDone: true, err: err, cost: variables.cost}
 }

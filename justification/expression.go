@@ -61,6 +61,9 @@ type expression struct {
 	readsChange     bool
 	readsValue      bool
 	callsMayContain bool
+	// selectedMembers holds the members of value that the expression selects. It reads no others unless readsWholeValue.
+	selectedMembers []string
+	readsWholeValue bool
 	// isEquated is the result of collectEquated.
 	isEquated map[string]bool
 }
@@ -94,6 +97,7 @@ func compileExpression(loadEnvironment func() (*cel.Env, error), source string) 
 		compiled.readsValue = compiled.readsValue || reference.Name == "value"
 		compiled.callsMayContain = compiled.callsMayContain || slices.Contains(reference.OverloadIDs, mayContainOverload)
 	}
+	compiled.collectSelectedMembers(checked.NativeRep())
 	collectEquated(checked.NativeRep().Expr(), compiled.isEquated)
 	compiled.uncounted, err = buildProgram(environment, checked, cel.EvalOptions(cel.OptOptimize))
 	return compiled, err
@@ -150,8 +154,9 @@ type activation struct {
 	// limitsOperands is set if the evaluation is subject to operands.
 	limitsOperands bool
 	operands       operandBudget
-	// totalCost, unless nil, is increased by the cost of the evaluation, whose limit is then maxLargeRecordCost.
-	totalCost *uint64
+	// isCounted makes the limit of the evaluation maxLargeRecordCost. evaluate sets cost, which evaluation describes.
+	isCounted bool
+	cost      uint64
 }
 
 func (a *activation) ResolveName(name string) (any, bool) {
@@ -179,18 +184,22 @@ var errPredicateFalse = errors.New("the predicate is false")
 
 // evaluate returns nil only if the expression yields true.
 func (e *expression) evaluate(variables *activation) error {
-	if !variables.change.isVersion1 && variables.totalCost == nil {
+	if !variables.change.isVersion1 && !variables.isCounted {
 		frame := framePool.Get().(*closureFrame)
 		frame.activation = *variables
 		result := e.loadClosure()(frame)
-		*frame = closureFrame{}
+		variables.cost, *frame = uint64(frame.costBound), closureFrame{}
 		if framePool.Put(frame); result == types.True {
 			return nil
 		} else if result == types.False {
 			return errPredicateFalse
 		}
 	}
-	return e.interpret(new(*variables))
+	interpreted := *variables // The copy keeps variables off the heap.
+	interpreted.cost = 0
+	err := e.interpret(&interpreted)
+	variables.cost = interpreted.cost
+	return err
 }
 
 var framePool = sync.Pool{New: func() any { return new(closureFrame) }}
@@ -214,14 +223,14 @@ func (e *expression) interpret(variables *activation) error {
 	if limit.counted != nil && inputSize > limit.maxUncountedSize {
 		program = limit.counted
 	}
-	if variables.totalCost != nil || variables.isValueAttested && variables.valueSize >= minLargeRecordBytes && (!variables.change.isVersion1 || variables.valueSize > MaxValueBytes) {
+	if variables.isCounted || variables.isValueAttested && variables.valueSize >= minLargeRecordBytes && (!variables.change.isVersion1 || variables.valueSize > MaxValueBytes) {
 		if program, err = e.loadLargeRecordProgram(); err != nil {
 			return err
 		}
 	}
 	result, details, err := program.Eval(variables)
-	if variables.totalCost != nil {
-		*variables.totalCost += *cmp.Or(details.ActualCost(), new(uint64(maxLargeRecordCost))) + variables.operands.usedCost
+	if variables.isCounted {
+		variables.cost = *cmp.Or(details.ActualCost(), new(uint64(maxLargeRecordCost))) + variables.operands.usedCost
 	}
 	if _, isCanceled := errors.AsType[interpreter.EvalCancelledError](err); isCanceled || variables.operands.isExceeded() {
 		err = ErrCostLimit

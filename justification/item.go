@@ -17,6 +17,11 @@ type parsedItem struct {
 	// digest is set only if cases share the item.
 	digest []byte
 
+	// These belong to iterateLines and hasOnlyJSONLines.
+	parseLines, validateLines sync.Once
+	lines                     []parsedLine
+	isJSONLines               bool
+
 	mutex sync.Mutex
 	// satisfied lists the citations that passed a predicate that does not read the change.
 	satisfied []sharedCitation

@@ -1,7 +1,6 @@
 package justification
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -163,10 +162,8 @@ func (c *Case) iterateRecords(item uint32) iter.Seq2[string, gjson.Result] {
 	return func(yield func(string, gjson.Result) bool) {
 		switch parsed := c.parseItemLocked(item); {
 		case parsed.err != nil:
-			lineNumber := 0
-			for line := range bytes.Lines(c.getContent(item)) {
-				lineNumber++
-				if record, _ := parseText(bytes.TrimRight(line, "\r\n"), MaxAttestedValueBytes); len(bytes.TrimSpace(line)) > 0 && !yield("L"+strconv.Itoa(lineNumber), record) {
+			for line := range parsed.iterateLines(c.getContent(item)) {
+				if !line.isBlank && !yield(line.location, line.value) {
 					return
 				}
 			}

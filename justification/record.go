@@ -39,7 +39,7 @@ func isRecordLine(content []byte, parsed *parsedItem, location string) bool {
 	if value, _ := parseText(line, MaxAttestedValueBytes); value.Type == gjson.String {
 		return true
 	}
-	return isJSONLines(content)
+	return parsed.hasOnlyJSONLines(content)
 }
 
 func isJSONLines(content []byte) bool {

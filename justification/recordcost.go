@@ -20,7 +20,8 @@ func (c *Case) checkRecordCost() error {
 		return nil
 	}
 	if !c.hasRecordCost {
-		c.hasRecordCost, c.exceedsRecordCost = true, c.computeRecordCostBound() > maxRecordCost && c.measureRecordCost() > maxRecordCost
+		c.hasRecordCost, c.exceedsRecordCost = true, c.computeRecordCostBound() > maxRecordCost &&
+			c.measureRecordCost(false) > maxRecordCost && c.measureRecordCost(true) > maxRecordCost
 	}
 	if c.exceedsRecordCost {
 		return errRecordCost
@@ -43,11 +44,20 @@ func (c *Case) computeRecordCostBound() (totalCost uint64) {
 }
 
 // measureRecordCost stops once it exceeds maxRecordCost. As classifyRecord does, it evaluates the subject of a record that fails.
-func (c *Case) measureRecordCost() (totalCost uint64) {
+// Unless isExact, it takes the upper bounds of the fast path, whose results the checks then reuse.
+func (c *Case) measureRecordCost(isExact bool) (totalCost uint64) {
+	c.recordIndex.lookupCount += minGroupedLookupCount
 	for number, value := range c.iterateAttestedValues() {
 		key := citationKey{isEndorsement: true, obligation: number}
-		if c.evaluatePredicate(c.Policy, key, value, &totalCost) != nil {
-			_ = c.evaluatePredicate(c.Policy.loadSubjectPolicy(), key, value, &totalCost)
+		group := c.findGroup(key, value)
+		for _, policy := range []*Policy{c.Policy, c.Policy.loadSubjectPolicy()} {
+			result := c.evaluateRecord(policy, key, value, group, isExact)
+			if !isExact && result.cost == 0 {
+				result = c.evaluateRecord(policy, key, value, group, true)
+			}
+			if totalCost += result.cost; result.err == nil {
+				break
+			}
 		}
 		if totalCost > maxRecordCost {
 			break

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"slices"
 	"strconv"
-	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
@@ -90,11 +89,10 @@ func (c *Case) iterateCitableRecords(item uint32) iter.Seq2[string, gjson.Result
 		if whole, err := c.parseWholeItem(item, MaxAttestedValueBytes); err == nil && !yield("", whole) || documentErr == nil {
 			return
 		}
-		lineNumber, hasOnlyJSONLines := 0, sync.OnceValue(func() bool { return isJSONLines(content) })
-		for line := range bytes.Lines(content) {
-			lineNumber++
-			record, err := parseText(bytes.TrimRight(line, "\r\n"), MaxAttestedValueBytes)
-			if err == nil && (record.Type == gjson.String || hasOnlyJSONLines()) && !yield("L"+strconv.Itoa(lineNumber), record) {
+		parsed := c.lockAndParseItem(item)
+		for line := range parsed.iterateLines(content) {
+			isRecord := line.isValid && (line.value.Type == gjson.String || parsed.hasOnlyJSONLines(content))
+			if isRecord && !yield(line.location, line.value) {
 				return
 			}
 		}

@@ -29,5 +29,7 @@ func (c *Case) evaluateWithCost(key citationKey, value gjson.Result, totalCost *
 	} else {
 		*totalCost += size / convertedBytesPerCostUnit
 	}
-	return c.evaluatePredicate(c.Policy, key, value, totalCost)
+	result := c.evaluatePredicate(c.Policy, key, value, true)
+	*totalCost += result.cost
+	return result.err
 }

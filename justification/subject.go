@@ -30,6 +30,8 @@ type subject struct {
 	// predicateMembers holds those that the whole predicate reads.
 	predicateMembers []string
 	readsContent     bool
+	// loadSelectedMembers returns the results of Case.listSelectedMembers.
+	loadSelectedMembers func() ([]string, bool)
 }
 
 // listPlainComparisons returns the terms of the form value.NAME == change.NAME. They were the whole subject before protocol version 5,
@@ -108,17 +110,22 @@ func listValueMembers(terms []string) (members []string) {
 // buildSubjectPolicy returns a policy whose predicates are the subjects of those of p, or true for an obligation without one.
 func (p *Policy) buildSubjectPolicy() *Policy {
 	policy, loadEnvironment := &Policy{digestValue: p.digestValue, lists: p.lists}, p.lists.extendEnvironment(loadPredicateEnvironment)
-	for _, obligation := range p.Source.GetObligations() {
+	for index, obligation := range p.Source.GetObligations() {
 		var terms []string
 		if len(obligation.GetAttestors()) > 0 {
 			terms = listSubjectTerms(obligation)
 		}
-		source := strings.Join(terms, " && ")
+		source, predicateMembers := strings.Join(terms, " && "), listValueMembers([]string{obligation.GetPredicate()})
+		loadSubject := sync.OnceValues(func() (*expression, error) { return compileExpression(loadEnvironment, cmp.Or(source, "true")) })
+		policy.predicates = append(policy.predicates, loadSubject)
 		policy.subjects = append(policy.subjects, subject{
 			members: listValueMembers(terms), comparedMembers: listValueMembers(listPlainComparisons(obligation)), readsContent: strings.Contains(source, "change.content"),
-			predicateMembers: listValueMembers([]string{obligation.GetPredicate()}),
+			predicateMembers: predicateMembers,
+			loadSelectedMembers: sync.OnceValues(func() ([]string, bool) {
+				namedMembers := append(listValueMembers(terms), predicateMembers...)
+				return mergeSelectedMembers(namedMembers, p.predicates[index], loadSubject)
+			}),
 		})
-		policy.predicates = append(policy.predicates, sync.OnceValues(func() (*expression, error) { return compileExpression(loadEnvironment, cmp.Or(source, "true")) }))
 	}
 	return policy
 }
@@ -139,19 +146,29 @@ const (
 
 // classifyRecord requires c.mutex, and memoizes its result in record.
 func (c *Case) classifyRecord(number uint32, record *datedRecord) recordClass {
-	if record.class == classUnevaluated {
-		record.class = c.evaluateClass(citationKey{isEndorsement: true, obligation: number}, record)
+	if record.class != classUnevaluated {
+		return record.class
+	}
+	key := citationKey{isEndorsement: true, obligation: number}
+	group := c.findGroup(key, record.value)
+	if group == nil {
+		record.class = c.evaluateClass(key, record, nil)
+	} else if known := &group.classes[convertToIndex(record.isWrapper)]; known.class == classUnevaluated {
+		record.class = c.evaluateClass(key, record, group)
+		*known = classification{record.class, record.mayBeHeader}
+	} else {
+		record.class, record.mayBeHeader = known.class, known.mayBeHeader
 	}
 	return record.class
 }
 
-func (c *Case) evaluateClass(key citationKey, record *datedRecord) recordClass {
+func (c *Case) evaluateClass(key citationKey, record *datedRecord, group *recordGroup) recordClass {
 	err := c.evaluateMemoized(key, record.value)
 	if err == nil {
 		return classSupporting
 	}
 	subjects := c.Policy.loadSubjectPolicy()
-	subjectErr := c.evaluatePredicate(subjects, key, record.value, nil)
+	subjectErr := c.evaluateRecord(subjects, key, record.value, group, false).err
 	isObject := record.value.IsObject()
 	hasMember := func(member string) bool { return isObject && record.value.Get(member).Exists() }
 	lacksMember := func(member string) bool { return isObject && !hasMember(member) }

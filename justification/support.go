@@ -116,6 +116,9 @@ func (c *Case) findCitation(number uint32, issuedAfterMs int64) (*pb.Citation, e
 						continue
 					}
 				}
+				if failureCount > 0 && c.isKnownFailure(key, value) {
+					continue
+				}
 				err := c.memoizeCheck(key, func() error { return c.checkPredicate(key, value) })
 				if err == nil {
 					return &pb.Citation{Obligation: number, Item: key.item, Location: location}, nil
