@@ -35,7 +35,7 @@ func TestUnloadedCaseGivesTheSameVoteAndIsUnpackedOnlyForNewCitations(t *testing
 			"incomplete":          {judge.Judgment{Vote: incomplete}, 1},
 			"delegated rejection": {judge.Judgment{Vote: rejection, DelegatesCitations: true}, 1},
 		} {
-			unloaded, loadCount := c.WithBundle(c.Bundle).UnloadCase(true), 0
+			unloaded, loadCount := c.WithBundle(c.Bundle).UnloadCase(func() {}), 0
 			unloaded.LoadBundle = func() (*bundle.Bundle, error) {
 				loadCount++
 				return c.Bundle, nil

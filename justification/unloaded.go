@@ -47,15 +47,16 @@ func (r *retainedChecks) takeLent() (lent *Case) {
 }
 
 // UnloadCase returns a copy of c without its bundle, which retains what has passed. The caller sets its LoadBundle.
-// If isLent, the first LoadCase returns c itself. No other goroutine may be using c, whose bundle must have passed
-// Policy.CheckRecordCounts.
-func (c *Case) UnloadCase(isLent bool) *Case {
+// No other goroutine may be using c, whose bundle must have passed Policy.CheckRecordCounts.
+// Unless recycleBundle is nil, the first LoadCase returns c itself, and FinishReading or DropLentBundle calls that.
+func (c *Case) UnloadCase(recycleBundle func()) *Case {
 	c.retained = &retainedChecks{}
 	c.retained.support, _ = FindSupport(c)
-	for _, citation := range c.retained.support {
-		c.retained.addPassed(newEndorsementKey(citation))
+	c.retained.passed = make([]citationKey, len(c.retained.support), 2*len(c.retained.support))
+	for index, citation := range c.retained.support {
+		c.retained.passed[index] = newEndorsementKey(citation)
 	}
-	if isLent {
+	if c.recycleBundle = recycleBundle; recycleBundle != nil {
 		c.retained.lent = c
 	}
 	unloaded := c.WithBundle(nil)
@@ -63,10 +64,21 @@ func (c *Case) UnloadCase(isLent bool) *Case {
 	return unloaded
 }
 
+// FinishReading lets a validator reuse the memory of a result of LoadCase before the judge has answered.
+// The caller must not read the evidence through c afterwards. Calling it is optional.
+func (c *Case) FinishReading() {
+	if recycleBundle := c.recycleBundle; recycleBundle != nil {
+		c.recycleBundle = nil
+		recycleBundle()
+	}
+}
+
 // DropLentBundle frees the bundle of UnloadCase, unless LoadCase has taken it.
 func (c *Case) DropLentBundle() {
 	if c.retained != nil {
-		c.retained.takeLent()
+		if lent := c.retained.takeLent(); lent != nil {
+			lent.FinishReading()
+		}
 	}
 }
 

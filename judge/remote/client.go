@@ -149,7 +149,8 @@ func (c *Client) requestJudgment(ctx context.Context, callID signing.Digest, jud
 		return nil, decodeError(ctx, err)
 	}
 	// After io.EOF, the agent has ended the call, and the response holds its reason.
-	if err := sendCase(stream.Send, callID, judged); err != nil && !errors.Is(err, io.EOF) {
+	err = sendCase(stream.Send, callID, judged)
+	if judged.FinishReading(); err != nil && !errors.Is(err, io.EOF) {
 		return nil, decodeError(ctx, err)
 	}
 	response, err := stream.CloseAndReceive()

@@ -90,7 +90,7 @@ func buildJSONRequest(c *justification.Case) jsonRequest {
 // requestJSONJudgment is requestJudgment for an agent that serves JSON over HTTP/1.1.
 func (c *Client) requestJSONJudgment(ctx context.Context, judged *justification.Case) (*pb.JudgeResponse, error) {
 	body, err := json.Marshal(buildJSONRequest(judged))
-	if err != nil {
+	if judged.FinishReading(); err != nil {
 		return nil, fmt.Errorf("encode the case: %w", err)
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost/judge", bytes.NewReader(body))

@@ -53,9 +53,8 @@ func TestRestartedAuthorRepeatsItsDeferredVoteWithoutItsJudge(t *testing.T) {
 // Under scarce memory, the judge and the check get cases without their evidence.
 func TestScarceMemoryChangesNoOutcome(t *testing.T) {
 	runScenario(t, func(s *simulation) {
-		const memoryBytes = 1 << 30
 		s.startClusterWithConfig(committee{validatorCount: 4}, func(_ *process, config *replica.Config) {
-			config.MemoryBytes, config.GetFreeMemoryBytes = memoryBytes, func() int64 { return memoryBytes / 5 }
+			config.MemoryBytes = 1 << 20                               // A few unpacked bundles exceed their share.
 			config.GetJudgeConcurrency = func(string) int { return 2 } // Further calls are queued.
 		})
 		applyFault(s.nodes, func(n *node) { n.judgeLatency = 100 * time.Millisecond }, nil)

@@ -309,6 +309,7 @@ func (p *process) newJudgeFunc() voting.JudgeFunc {
 		if source != nil {
 			source.recordVerdict(p.validator, judge.CheckJudgment(judged, judgment).Vote.GetVerdict())
 		}
+		judged.FinishReading()
 		queueingDelay := p.chargeWorkers(runloop.LaneBulk, judgmentCost)
 		p.RunAfter(queueingDelay+p.drawDuration(p.judgeLatency/2, p.judgeLatency+time.Millisecond), func() { done(judgment, nil) })
 	}

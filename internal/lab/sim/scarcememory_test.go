@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -9,29 +10,40 @@ import (
 	"github.com/pilgrim-cloud/declog/justification"
 )
 
+func (n *node) getSpoolBytes() uint64 {
+	service := reflect.ValueOf(n.process.replica).Elem().FieldByName("evidence").Elem()
+	return service.FieldByName("spool").Elem().FieldByName("fileBytes").Uint()
+}
+
 // The final checks require the expected outcome of each case, including the refusals that need confirmations.
-func TestJudgeCallsHoldNoDecompressedBundleWhileMemoryIsScarce(t *testing.T) {
-	const memoryBytes = 2 << 30
+func TestEvidenceOfSlowJudgesLeavesMemory(t *testing.T) {
+	const memoryBytes = 4 << 20
 	runScenario(t, func(s *simulation) {
-		freeBytes, callCounts := int64(0), map[bool]int{}
-		s.startClusterWithConfig(committee{validatorCount: 7, byzantineCount: 1}, func(p *process, config *replica.Config) {
+		callCounts := map[bool]int{}
+		s.startClusterWithConfig(committee{validatorCount: 7, byzantineCount: 1}, func(_ *process, config *replica.Config) {
 			startCall := config.Judge
-			p.judgeLatency, config.MemoryBytes, config.GetFreeMemoryBytes = time.Second, memoryBytes, func() int64 { return freeBytes }
+			config.MemoryBytes = memoryBytes
 			config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
 				callCounts[judged.Bundle == nil]++
 				startCall(judged, done)
 			}
 		})
-		for _, isScarce := range []bool{true, false} {
-			if freeBytes = memoryBytes / 3; isScarce {
-				freeBytes = memoryBytes / 8
+		for _, isSlow := range []bool{true, false} {
+			for _, n := range s.nodes {
+				if n.judgeLatency = 0; isSlow {
+					n.judgeLatency = 12 * time.Second
+				}
 			}
-			s.runFor(3 * time.Second)
 			clear(callCounts)
-			s.startLoad(60, time.Second)
-			s.runFor(2 * time.Second)
-			if s.runUntilAnswered(); callCounts[isScarce] == 0 || callCounts[!isScarce] > 0 {
-				s.failf("with %d free bytes, %d calls had a bundle and %d had none", freeBytes, callCounts[false], callCounts[true])
+			s.startLoad(200, 4*time.Second)
+			s.runFor(5 * time.Second)
+			for _, n := range s.nodes {
+				if hasSpool := n.getSpoolBytes() > 0; hasSpool != isSlow {
+					s.failf("%v has %d bytes in its spool with judges of %v", n, n.getSpoolBytes(), n.judgeLatency)
+				}
+			}
+			if s.runUntilAnswered(); callCounts[isSlow] <= callCounts[!isSlow] {
+				s.failf("with slow judges %t, %d calls had a bundle and %d had none", isSlow, callCounts[false], callCounts[true])
 			}
 		}
 	})

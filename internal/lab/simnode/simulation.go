@@ -157,6 +157,7 @@ func (s *simulation) newJudgeFunc(scheduler runloop.Scheduler) voting.JudgeFunc 
 			if loaded, err = c.LoadCase(); err == nil {
 				judgment, latency = s.judge.Decide(loaded)
 				s.judge.ExtendRationale(loaded, &judgment)
+				loaded.FinishReading()
 			}
 		}, func() {
 			if latency == 0 {

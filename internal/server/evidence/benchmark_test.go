@@ -49,14 +49,14 @@ type benchmarkHost struct {
 	redactions storage.Redactions
 }
 
-func (*benchmarkHost) GetElapsed() time.Duration            { return 0 }
-func (*benchmarkHost) GetWallClockMs() int64                { return 0 }
-func (*benchmarkHost) HandleExpiry(signing.Digest)          {}
-func (*benchmarkHost) IsProposed(signing.Digest) bool       { return false }
-func (h *benchmarkHost) GetRedactions() *storage.Redactions { return &h.redactions }
-func (h *benchmarkHost) HandleShard(signing.Digest)         { h.shardCount++ }
-func (h *benchmarkHost) HandleCheck(signing.Digest)         { h.checkCount++ }
-func (h *benchmarkHost) AppendShard(shard *pb.Shard)        { h.shardBytes += proto.Size(shard) }
+func (*benchmarkHost) GetElapsed() time.Duration                  { return 0 }
+func (*benchmarkHost) GetWallClockMs() int64                      { return 0 }
+func (*benchmarkHost) HandleExpiry(signing.Digest)                {}
+func (*benchmarkHost) IsProposed(signing.Digest) bool             { return false }
+func (h *benchmarkHost) GetRedactions() *storage.Redactions       { return &h.redactions }
+func (h *benchmarkHost) HandleShard(signing.Digest)               { h.shardCount++ }
+func (h *benchmarkHost) HandleCheck(signing.Digest, *pb.Manifest) { h.checkCount++ }
+func (h *benchmarkHost) AppendShard(shard *pb.Shard)              { h.shardBytes += proto.Size(shard) }
 
 func (h *benchmarkHost) HandleBundle(id, _ signing.Digest, _ *pb.Attempt, _ *bundle.Bundle, _ *justification.Change) {
 	h.bundleCount++

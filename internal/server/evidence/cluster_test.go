@@ -380,9 +380,9 @@ func (n *node) addNotification(id signing.Digest, name string) {
 	n.notifications[id] = append(n.notifications[id], name)
 }
 
-func (n *node) HandleShard(id signing.Digest)  { n.addNotification(id, "shard") }
-func (n *node) HandleCheck(id signing.Digest)  { n.addNotification(id, "check") }
-func (n *node) HandleExpiry(id signing.Digest) { n.addNotification(id, "expiry") }
+func (n *node) HandleShard(id signing.Digest)                 { n.addNotification(id, "shard") }
+func (n *node) HandleCheck(id signing.Digest, _ *pb.Manifest) { n.addNotification(id, "check") }
+func (n *node) HandleExpiry(id signing.Digest)                { n.addNotification(id, "expiry") }
 
 func (n *node) IsProposed(signing.Digest) bool { return !n.cluster.isBlockDelayed }
 

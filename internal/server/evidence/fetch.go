@@ -104,12 +104,12 @@ func (f *fetchRound) readOwnShard(next func()) {
 
 func (f *fetchRound) verifyHeldBundle(next func()) {
 	s, r := f.service, f.record
-	if r.verified == nil || r.hasWrongPacking {
+	if r.held == nil || r.hasWrongPacking {
 		next()
 		return
 	}
 	reserved := reservation{account: s.fetchAccount, size: r.attempt.GetEncoding().GetPackedSize(), isOrdered: true}
-	s.verifyInput(r, reserved, input{held: r.verified}, func(result) { next() })
+	s.verifyInput(r, reserved, input{held: r.held}, func(result) { next() })
 }
 
 // hasMemoryForBundle avoids the transfers and the decoding of a bundle that would be dropped.

@@ -18,6 +18,20 @@ const (
 	maxAttemptBytes = 64 << 10
 )
 
+// Bundles that wait for a judge or a decision.
+const (
+	// Unpacked ones may take memory_bytes divided by unpackedMemoryDivisor, and packed ones by residentMemoryDivisor.
+	unpackedMemoryDivisor, residentMemoryDivisor = 64, 32
+	// The spool may take spoolMemoryFactor times memory_bytes, in spoolSegmentCount files.
+	spoolMemoryFactor, spoolSegmentCount = 2, 64
+	maxSpoolBatchBytes                   = 2 << 20
+	spoolRetryDelay                      = 10 * time.Second
+	// spoolSampleCount is the number of bundles over which their size is averaged.
+	spoolSampleCount = 64
+	// pendingAttemptBytes is the heap that an attempt with a spooled bundle takes in all parts of a replica.
+	pendingAttemptBytes = 10 << 10
+)
+
 // Disk space for the shards of attempts that are not in the ledger, per peer.
 const (
 	maxUnorderedShardBytes = 64 << 20

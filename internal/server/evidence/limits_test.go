@@ -33,7 +33,7 @@ func TestPushFloodNeitherEvictsNorDelaysAnotherPeer(t *testing.T) {
 	// The push waits for the running jobs, but not for the queued ones.
 	s := c.nodes[0].pushNewBundle()
 	target.expectComplete(s)
-	if jobCount := target.computeJobs.countJobs(); jobCount < 900 || target.records[earlier.id].verified == nil {
+	if jobCount := target.computeJobs.countJobs(); jobCount < 900 || target.records[earlier.id].held == nil {
 		t.Fatalf("%d jobs remain, expected the flood to be queued and the earlier bundle to be held", jobCount)
 	}
 	c.runFor(target.evidenceTimeout + sweepInterval)

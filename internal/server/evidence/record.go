@@ -40,13 +40,14 @@ type record struct {
 	expiresAt, retainedAt time.Duration
 	isRemoved             bool
 
-	verified *verifiedBundle
+	// held is nil until the record has a verified bundle.
+	held *heldBundle
 	// contents is what the Handler received, until RecycleBundle.
 	contents   contents
 	hasShard   bool
 	needsCheck bool
 	isChecked  bool
-	// hasWrongPacking means that verified.packed does not encode to the shard root.
+	// hasWrongPacking means that held does not encode to the shard root.
 	hasWrongPacking bool
 	// isInvalid means that the attempt is forged or its shard root commits to no admissible bundle, so no retry can succeed.
 	isInvalid bool
@@ -69,7 +70,7 @@ func (r *record) needsShard() bool { return !r.hasShard && r.deferredShard == ni
 
 // isSettled reports whether no more data can be of use.
 func (r *record) isSettled() bool {
-	return r.isRemoved || r.isInvalid || r.verified != nil && !r.needsShard() && (r.isChecked || !r.needsCheck)
+	return r.isRemoved || r.isInvalid || r.held != nil && !r.needsShard() && (r.isChecked || !r.needsCheck)
 }
 
 // Retain keeps the attempt's evidence until Release. The replica calls it when the attempt enters the ledger.
@@ -136,14 +137,23 @@ func (s *Service) resizeRecord(r *record, account int, addedBytes uint64) {
 	s.memory.replaceReservation(&r.reservation, reservation{account: account, size: r.reservation.size + addedBytes, isOrdered: r.isRetained()})
 }
 
+func (s *Service) shrinkRecord(r *record, removedBytes uint64) {
+	remaining := r.reservation
+	remaining.size -= removedBytes
+	s.memory.replaceReservation(&r.reservation, remaining)
+}
+
 func (s *Service) removeRecord(r *record) {
 	delete(s.records, r.id)
 	if !r.isRetained() {
 		s.unretained.Remove(r.unretainedElement)
 	}
+	if s.dropContents(r); r.held != nil {
+		s.dropPackedBundle(r)
+	}
 	s.memory.refundReservation(r.reservation)
 	// Timers and jobs may still refer to the record, and must not keep its buffers alive.
-	r.isRemoved, r.verified, r.contents, r.deferredShard = true, nil, contents{}, nil
+	r.isRemoved, r.held, r.deferredShard = true, nil, nil
 	s.cancelFetch(r)
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// handlePullRequest answers with a bundle from memory or a shard from disk. A peer over its limits gets an
+// handlePullRequest answers with a bundle or a shard. A peer over its limits gets an
 // empty response, so that it asks another validator without waiting for its hedge delay.
 func (s *Service) handlePullRequest(peer int, request *pb.PullRequest) {
 	response := &pb.PullResponse{RequestId: request.GetRequestId()}
@@ -48,17 +48,25 @@ func (s *Service) isRedacted(entry *pb.Entry) bool {
 
 // serveBundle checks the items, not the manifest digest, because a push can take any item from the cache into a new bundle.
 func (s *Service) serveBundle(peer int, r *record, response *pb.PullResponse) {
-	if r == nil || r.verified == nil || r.hasWrongPacking || s.config.Store.GetRedactions().ContainsAnyItem(r.verified.manifest) {
+	if r == nil || r.held == nil || r.hasWrongPacking {
 		s.sendResponse(peer, response)
 		return
 	}
-	var verified *verifiedBundle
-	s.serveRequest(peer, s.computeJobs, response, &job{
-		cost: uint64(r.verified.packed.getSize()),
+	var held *heldBundle
+	queue := s.computeJobs
+	if r.held.resident == nil {
+		queue = s.diskJobs
+	}
+	s.serveRequest(peer, queue, response, &job{
+		cost: uint64(r.held.packedSize),
 		// A waiting request does not keep a released bundle alive.
-		prepare: func() { verified = r.verified },
+		prepare: func() { held = r.held },
 		work: func() {
-			if verified != nil {
+			if held == nil {
+				return
+			}
+			verified, _, err := s.codec.loadBundle(held, false)
+			if err == nil && !s.config.Store.GetRedactions().ContainsAnyItem(verified.manifest) {
 				response.Packed, response.Salt = verified.getPackedBytes(), verified.salt
 			}
 		},

@@ -53,7 +53,7 @@ type Handler interface {
 	HandleBundle(attemptID, proposalID signing.Digest, attempt *pb.Attempt, b *bundle.Bundle, authenticChange *justification.Change)
 	// HandleCheck reports that the shard root commits to the bundle, that Inspect and genesis.Log.InspectAttempt
 	// passed, and that the client's signature is valid.
-	HandleCheck(attemptID signing.Digest)
+	HandleCheck(attemptID signing.Digest, manifest *pb.Manifest)
 	// HandleExpiry reports that an attempt was forgotten because it was not retained within the evidence timeout.
 	HandleExpiry(attemptID signing.Digest)
 	// IsProposed reports whether a block has proposed the attempt. If not, its signatures may wait for FlushSignatures.
@@ -77,6 +77,8 @@ type Config struct {
 	FindConfiguration func(sequence uint64) *genesis.Log
 	// ConfirmShardKept, if not nil, tells done on the loop whether the store keeps its shard of root until the attempt is decided.
 	ConfirmShardKept func(attemptID, root signing.Digest, done func(isKept bool))
+	// CreateSpoolFile, if not nil, returns a file that is expected to grow to sizeBytes. It is called in one job at a time.
+	CreateSpoolFile func(sizeBytes uint64) (SpoolFile, error)
 	// NewSalt replaces crypto/rand in the simulator. It is called in jobs.
 	NewSalt func() [32]byte
 }
@@ -106,6 +108,9 @@ type Service struct {
 	tombstones tombstones
 	peers      []peerState
 	memory     memory
+	// unpackedBytes is the memory of all record.contents.
+	unpackedBytes uint64
+	spool         *spool
 
 	computeJobs, diskJobs *jobQueue
 	// A fetch is speculative if too few validators hold a shard to guarantee its success. It has its own limiter,
@@ -166,6 +171,7 @@ func NewService(config Config) *Service {
 		rationaleRepairs:         limiter{maxActiveCount: 2 * maxActiveRepairs}, // A decision has up to two bundles of them.
 		pulls:                    hedge.NewTable[*pb.PullResponse](config.Scheduler),
 	}
+	s.spool = newSpool(s.memory.memoryBytes)
 	for peer := peerCount; peer < accountCount-1; peer++ {
 		s.departed = append(s.departed, peer)
 	}
@@ -197,6 +203,7 @@ func (s *Service) sweepState() {
 	now := s.config.Scheduler.GetElapsed()
 	s.FlushSignatures(func() {})
 	s.expireRecords(now)
+	s.maintainSpool()
 	if s.config.GetFreeMemoryBytes != nil {
 		s.memory.followHeap(s.config.GetFreeMemoryBytes())
 	}

@@ -19,7 +19,7 @@ type input struct {
 	// salt accompanies packed in a push or a pull. With isRootConfirmed, packed contains it.
 	salt []byte
 	// held is a bundle that the record already has. It replaces packed.
-	held *verifiedBundle
+	held *heldBundle
 	// isRootConfirmed means that packed is known to encode to the shard root.
 	isRootConfirmed bool
 }
@@ -28,7 +28,8 @@ type input struct {
 type result struct {
 	shard    *pb.Shard
 	verified *verifiedBundle
-	// contents is empty if verified is the one that the record held.
+	// isHeld means that verified is the one that the record held. contents is then empty.
+	isHeld          bool
 	contents        contents
 	isRootConfirmed bool
 	isChecked       bool
@@ -150,7 +151,7 @@ func (v *verification) reportResult() {
 
 func (v *verification) readNeeds() {
 	r := v.record
-	v.needsShard, v.needsBundle = r.needsShard(), r.verified == nil && !r.isRemoved
+	v.needsShard, v.needsBundle = r.needsShard(), r.held == nil && !r.isRemoved
 	if suppliesLateShard := r.isRemoved && v.needsShard && v.input.shard != nil; r.isSettled() && !suppliesLateShard {
 		v.input.packed, v.input.held = nil, nil
 	}
@@ -218,9 +219,13 @@ func (s *Service) deriveShard(encoding *pb.Encoding, verified *verifiedBundle) (
 // unpackInput sets result.verified and reports whether the input has a valid bundle.
 func (v *verification) unpackInput() bool {
 	outcome := &v.result
-	if v.input.held != nil || len(v.input.packed) == 0 {
-		outcome.verified = v.input.held
-		return outcome.verified != nil
+	if v.input.held != nil {
+		outcome.verified, _, outcome.err = v.service.codec.loadBundle(v.input.held, false)
+		outcome.isHeld = outcome.err == nil
+		return outcome.isHeld
+	}
+	if len(v.input.packed) == 0 {
+		return false
 	}
 	var verified *verifiedBundle
 	var unpacked contents
@@ -258,18 +263,18 @@ func (s *Service) applyResult(r *record, sender int, outcome result) {
 			"account", sender, "attempt", r.id, "is_final", outcome.isInvalid, "error", outcome.err)
 	}
 	r.isInvalid = r.isInvalid || outcome.isInvalid
-	isNewBundle := r.verified == nil && outcome.verified != nil
+	isNewBundle := r.held == nil && outcome.verified != nil
+	switch {
 	// Bytes that are known to match the root replace others, so that pulls are served with them.
-	if outcome.verified != r.verified && (isNewBundle || outcome.verified != nil && outcome.isRootConfirmed && r.hasWrongPacking) {
-		r.verified = outcome.verified
-		s.resizeRecord(r, sender, outcome.verified.heldBytes)
+	case isNewBundle, outcome.verified != nil && !outcome.isHeld && outcome.isRootConfirmed && r.hasWrongPacking:
+		s.holdBundle(r, sender, outcome.verified)
+		r.hasWrongPacking = outcome.hasWrongPacking
+	case outcome.verified != nil && outcome.isHeld && !r.held.isReplaced:
+		r.hasWrongPacking = outcome.hasWrongPacking
 	}
 	if isNewBundle {
-		r.contents = outcome.contents
+		r.contents, s.unpackedBytes = outcome.contents, s.unpackedBytes+outcome.contents.heldBytes
 		s.resizeRecord(r, sender, r.contents.heldBytes)
-	}
-	if outcome.verified != nil && outcome.verified == r.verified {
-		r.hasWrongPacking = outcome.hasWrongPacking
 	}
 	isNewCheck := outcome.isChecked && !r.isChecked
 	r.isChecked = r.isChecked || isNewCheck
@@ -285,7 +290,7 @@ func (s *Service) applyResult(r *record, sender int, outcome result) {
 		s.config.Handler.HandleBundle(r.id, r.proposalID, r.attempt, outcome.contents.bundle, outcome.authenticChange)
 	}
 	if isNewCheck && !r.isRemoved {
-		s.config.Handler.HandleCheck(r.id)
+		s.config.Handler.HandleCheck(r.id, outcome.verified.manifest)
 	}
 	if isNewShard && !r.isRemoved {
 		s.config.Handler.HandleShard(r.id)

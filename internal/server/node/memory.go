@@ -71,8 +71,8 @@ func readRuntimeMetric(name string) int64 {
 	return int64(samples[0].Value.Uint64())
 }
 
-// getFreeMemoryBytes returns the growth of the live heap that admission may allow. The other half of the budget is for garbage.
-func (n *node) getFreeMemoryBytes() int64 { return n.memoryBudgetBytes/2 - readLiveHeapBytes() }
+// getFreeMemoryBytes returns the growth of the live heap that admission may allow. The rest of the budget is for garbage.
+func (n *node) getFreeMemoryBytes() int64 { return n.memoryBudgetBytes/8*5 - readLiveHeapBytes() }
 
 // tuneGarbageCollector applies the budget until ctx ends. GOGC and GOMEMLIMIT take precedence.
 func (n *node) tuneGarbageCollector(ctx context.Context) {

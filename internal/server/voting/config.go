@@ -35,6 +35,8 @@ type Config struct {
 	Author      *rationale.Author
 	// MemoryBytes is the memory budget, or 0 if none applies.
 	MemoryBytes int64
+	// CoreCount is the number of cores of the validator, or 0 if that is unknown.
+	CoreCount int
 	// GetFreeMemoryBytes, if not nil, returns what remains of the memory budget.
 	GetFreeMemoryBytes func() int64
 	// IsParticipating reports whether the replica may send ballots.

@@ -40,9 +40,8 @@ func (v *Voter) startConfirming(t *task) {
 	}
 	candidates = candidates[:min(len(candidates), maxConfirmationsPerStatement)]
 	t.isConfirming = true
-	judged := t.judged
 	var errs []error
-	v.checks.RunJob(func() { errs = checkCitations(judged, candidates) }, func() {
+	v.readCase(t, func(judged *justification.Case) { errs = checkCitations(judged, candidates) }, func() {
 		if t.isConfirming = false; t.isBundleRead {
 			v.recycleBundle(t)
 		}

@@ -56,6 +56,10 @@ type judgment struct {
 	// retryDelay is the backoff after the last failed call, or 0.
 	retryDelay     time.Duration
 	isJudgeStarted bool
+	// readerCount counts the jobs that read judged.
+	readerCount int
+	// checkTime is the result of estimateCheckTime.
+	checkTime time.Duration
 	// wasJudgeCalled means that a judge may still read judged, because a call with an error need not have ended.
 	wasJudgeCalled bool
 	judgeStartedAt time.Duration
@@ -100,24 +104,20 @@ func (v *Voter) startJudging(t *task) {
 	v.recordFirstCall(t)
 	t.call.Client, t.call.IsConcealed, t.call.Start = t.getClient(), isProposed, func() { v.callJudge(t) }
 	t.call.Deadline = t.judgeStartedAt + ledger.MaxDeadlineFactor*time.Duration(v.config.Log.Parameters.GetDecisionDeadlineMs())*time.Millisecond
-	if v.judgeQueue.AddCall(&t.call, t.judgeStartedAt); !t.wasJudgeCalled && v.shouldUnloadBundle(t) {
-		t.judged = t.judged.UnloadCase(false) // The call is queued.
-		t.judged.LoadBundle = v.evidence.RecycleBundle(t.id)
+	if v.judgeQueue.AddCall(&t.call, t.judgeStartedAt); !v.evidence.HasMemoryForContents() {
+		v.unloadCase(t) // It does nothing unless the call is queued.
 	}
 }
 
-// CountFreeSlots returns the number of further cases that the judge would start soon.
-func (v *Voter) CountFreeSlots() int { return v.judgeQueue.CountFreeSlots() }
-
-// shouldUnloadBundle reports whether the task is to hold only the compressed evidence while it awaits its judge.
-func (v *Voter) shouldUnloadBundle(t *task) bool {
-	return v.isMemoryScarce && !t.isConfirming && !t.isRemoved && t.judged.LoadBundle == nil
+// CountFreeSlots returns the number of further bundles that this validator can take, given its judge, its memory
+// and its spool. It is negative if it has too many.
+func (v *Voter) CountFreeSlots() int {
+	return min(v.judgeQueue.CountFreeSlots(), v.evidence.CountFreeSlots())
 }
 
 func (v *Voter) callJudge(t *task) {
-	if !t.wasJudgeCalled && v.shouldUnloadBundle(t) { // The judge builds its request from the unpacked copy.
-		t.judged = t.judged.UnloadCase(true)
-		t.judged.LoadBundle = v.evidence.DetachBundle(t.id)
+	if !v.evidence.HasMemoryForContents() {
+		v.lendCase(t)
 	}
 	judged := t.judged
 	t.judging, t.wasJudgeCalled = judged, true
@@ -133,14 +133,6 @@ func (v *Voter) callJudge(t *task) {
 			v.acceptResult(t, callResult{judgment: judgment, err: err, isCaseError: v.isCaseError(t, judgment.Vote.GetAbstentionReason(), err)})
 		}
 	})
-}
-
-// recycleBundle frees the decompressed evidence unless a confirmation is reading it. No judge may be reading it.
-func (v *Voter) recycleBundle(t *task) {
-	if !t.isConfirming && !t.isRemoved && t.judged.LoadBundle == nil {
-		t.judged = t.judged.WithBundle(nil)
-		t.judged.LoadBundle = v.evidence.RecycleBundle(t.id)
-	}
 }
 
 func (v *Voter) withdrawQueuedCall(t *task) {

@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// parkingDuration is the time after which a parked task is reconciled again, even if nothing has happened to it.
-const parkingDuration = 4 * time.Second
+// parkingDurations lists the times after which a parked task is reconciled again, even if nothing has happened to it.
+// The long one is for a task whose judge was called, or that has been parked before, unless a call has failed.
+var parkingDurations = [...]time.Duration{4 * time.Second, 32 * time.Second}
 
 // With slow judges, most tasks wait only for verdicts. They are parked, so that a reconciliation does not visit the whole backlog.
 
@@ -25,20 +26,35 @@ func (v *Voter) activateTask(t *task) {
 
 // activateParked activates the tasks that are parked until at most limit.
 func (v *Voter) activateParked(limit time.Duration) {
-	for ; len(v.parked) > 0 && v.parked[0].until <= limit; v.parked[0], v.parked = (parkedTask{}), v.parked[1:] {
-		if first := v.parked[0]; first.task.parkedUntil == first.until {
-			v.activateTask(first.task)
+	for level, queue := range v.parked {
+		for ; len(queue) > 0 && queue[0].until <= limit; queue[0], queue = (parkedTask{}), queue[1:] {
+			if first := queue[0]; first.task.parkedUntil == first.until {
+				v.activateTask(first.task)
+			}
 		}
+		// The elements of decided proposals would keep their tasks alive.
+		for len(queue) > 0 && queue[0].task.isRemoved {
+			queue[0], queue = parkedTask{}, queue[1:]
+		}
+		v.parked[level] = queue
 	}
 }
 
 func (v *Voter) parkIdleTasks(now time.Duration) {
-	until := now + parkingDuration
 	v.orderedTasks = slices.DeleteFunc(v.orderedTasks, func(t *task) bool {
-		if v.isIdleUntil(t, until) {
-			t.parkedUntil, v.parked = until, append(v.parked, parkedTask{task: t, until: until})
+		if !v.isIdleUntil(t, now+parkingDurations[0]) {
+			return false
 		}
-		return t.parkedUntil != 0
+		level := 0
+		hasFailed := t.retryDelay > 0 || t.hasFinalError
+		if (t.isJudgeStarted || now-t.admittedAt > parkingDurations[0]) && !hasFailed &&
+			v.isIdleUntil(t, now+parkingDurations[1]) {
+			level = 1
+		}
+		v.unloadCase(t)
+		t.parkedUntil = now + parkingDurations[level]
+		v.parked[level] = append(v.parked[level], parkedTask{task: t, until: t.parkedUntil})
+		return true
 	})
 }
 

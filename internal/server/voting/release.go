@@ -1,8 +1,11 @@
 package voting
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -41,9 +44,10 @@ func (v *Voter) acceptResult(t *task, result callResult) {
 		v.holdResult(t, result)
 		return
 	}
-	judged, key := t.judged, t.rationaleKey
+	key := t.rationaleKey
 	var checked judge.Judgment
-	v.checks.RunJob(func() {
+	var err error
+	v.readCase(t, func(judged *justification.Case) {
 		// A repeated rationale is encrypted again, because each attempt can have another salt.
 		if digest, digestErr := signing.DecodeDigest(result.judgment.Vote.GetRationaleDigest()); result.isRepeated && digestErr == nil {
 			text, readErr := v.config.Store.GetRationale(digest)
@@ -51,14 +55,14 @@ func (v *Voter) acceptResult(t *task, result callResult) {
 				v.config.Logger.Error("a repeated vote lacks its rationale, which the disk has lost", "error", readErr)
 			}
 		}
-		var err error
 		if checked, err = judge.LoadAndCheckJudgment(judged, result.judgment); err != nil {
 			checked.Vote = judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING)
 		} else if checked.Rationale != "" {
 			result.rationale = rationale.Encrypt(key, judged.ProposalID, checked.Vote.GetVerdict(), checked.Rationale)
 		}
 	}, func() {
-		if checked.Vote != result.judgment.Vote {
+		// The spool drops the bundle of a removed task. A retry that inherits the result checks it on its own bundle.
+		if checked.Vote != result.judgment.Vote && (err == nil || !t.isRemoved) {
 			result = callResult{judgment: checked, rationale: result.rationale}
 		}
 		v.holdResult(t, result)
@@ -68,11 +72,13 @@ func (v *Voter) acceptResult(t *task, result callResult) {
 // repeatVote gives the task a vote that this validator has released for its proposal. It is checked again, because the attempts' expiries may differ.
 func (v *Voter) repeatVote(t *task, vote *pb.Vote, rationaleText string) {
 	t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()
+	vote = proto.CloneOf(vote) // The loop may yet write the digest of the original's text.
 	v.acceptResult(t, callResult{judgment: judge.Judgment{Vote: vote, Rationale: rationaleText}, isRepeated: true, isCaseError: judge.IsFailureReason(vote.GetAbstentionReason())})
 }
 
 func (v *Voter) holdResult(t *task, result callResult) {
 	t.heldResult = &result
+	v.activateTask(t)
 	v.releaseResult(t)
 	v.resumeSuccessor(t)
 }

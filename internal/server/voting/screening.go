@@ -3,6 +3,7 @@ package voting
 import (
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -30,10 +31,9 @@ func (v *Voter) passesScreening(t *task) bool {
 
 func (v *Voter) startScreening(t *task) {
 	t.isScreeningStarted = true
-	judged := t.judged
 	var result *judge.Judgment
 	var key rationale.Key
-	v.checks.RunJob(func() {
+	v.readCase(t, func(judged *justification.Case) {
 		key = rationale.DeriveKey(judged.Bundle)
 		if judgment, isDecided := judge.ScreenCase(judged); isDecided {
 			result = new(judgment)
@@ -54,9 +54,8 @@ func (v *Voter) startObjectionCheck(t *task) {
 		return
 	}
 	t.isObjectionCheckStarted = true
-	judged := t.judged
 	var vote *pb.Vote
-	v.checks.RunJob(func() {
+	v.readCase(t, func(judged *justification.Case) {
 		if loaded, err := judged.LoadCase(); err == nil {
 			vote = judge.CheckObjections(loaded)
 		}

@@ -30,8 +30,8 @@ type Voter struct {
 	tasks    map[signing.Digest]*task
 	// orderedTasks lists the tasks that are not parked, for deterministic iteration. It may contain removed ones.
 	orderedTasks []*task
-	// parked is in ascending order of until.
-	parked []parkedTask
+	// parked has a queue for each of parkingDurations, in ascending order of until.
+	parked [len(parkingDurations)][]parkedTask
 	// uncut lists the tasks whose votes await a ballot that takes texts.
 	// hasUrgentText is set if one has needsInlineText.
 	uncut         []*task
@@ -41,15 +41,14 @@ type Voter struct {
 	judgeCallCount uint64
 	judgeQueue     *load.JudgeQueue
 	// participatedAt is the last time at which the replica was up to date.
-	participatedAt     time.Duration
-	checks, keyLookups *runloop.Batcher
-	earlyCalls         earlyCalls
-	firstCalls         firstCalls
-	fallbacks          fallbackBudget
+	participatedAt time.Duration
+	checks         *checkQueue
+	keyLookups     *runloop.Batcher
+	earlyCalls     earlyCalls
+	firstCalls     firstCalls
+	fallbacks      fallbackBudget
 	// redraws lists the tasks that have a redrawDeadline, and some that had one.
 	redraws []*task
-	// isMemoryScarce reports that the live heap has reached half of the size at which admission stops.
-	isMemoryScarce bool
 }
 
 // task is this validator's work on one attempt.
@@ -94,7 +93,7 @@ type task struct {
 	header       *pb.Attempt
 	attestedAtMs int64
 	proposalID   signing.Digest
-	// manifest is set from then until the task has stated its check.
+	// manifest is set from the check of the evidence until the task has stated it.
 	manifest *pb.Manifest
 	// earlyBundle arrived before the ledger had the attempt's configuration.
 	earlyBundle *bundle.Bundle
@@ -116,12 +115,13 @@ func New(config Config) (*Voter, *evidence.Service) {
 	v := &Voter{
 		config: config, tasks: map[signing.Digest]*task{}, judgeQueue: load.NewJudgeQueue(config.GetJudgeConcurrency),
 		earlyCalls: newEarlyCalls(),
-		checks:     runloop.NewBatcher(config.Scheduler, runloop.PoolVerdict), keyLookups: runloop.NewBatcher(config.Scheduler, runloop.PoolDisk),
+		checks:     newCheckQueue(config.Scheduler, config.CoreCount), keyLookups: runloop.NewBatcher(config.Scheduler, runloop.PoolDisk),
 	}
 	v.evidence = evidence.NewService(evidence.Config{
 		Log: config.Log, Self: config.Self, Scheduler: config.Scheduler, Network: config.Network, MemoryBytes: config.MemoryBytes, GetFreeMemoryBytes: config.GetFreeMemoryBytes,
 		Store: config.Store, Handler: v, Logger: config.Logger, FindConfiguration: config.Finalized.FindConfiguration, NewSalt: config.NewSalt,
 		ConfirmShardKept: config.ConfirmShardKept,
+		CreateSpoolFile:  func(sizeBytes uint64) (evidence.SpoolFile, error) { return config.Store.CreateSpoolFile(sizeBytes) },
 	})
 	return v, v.evidence
 }
@@ -165,8 +165,7 @@ func (v *Voter) HandleShard(attemptID signing.Digest) {
 // HandleBundle implements evidence.Handler.
 func (v *Voter) HandleBundle(attemptID, proposalID signing.Digest, attempt *pb.Attempt, received *bundle.Bundle, authenticChange *justification.Change) {
 	t := v.ensureTask(attemptID)
-	t.header, t.proposalID, t.manifest = attempt, proposalID, received.Manifest
-	t.attestedAtMs = search.FindAttestedTimeMs(received.Manifest)
+	t.header, t.proposalID, t.attestedAtMs = attempt, proposalID, search.FindAttestedTimeMs(received.Manifest)
 	if v.prepareCase(t, attempt, received, authenticChange); authenticChange != nil {
 		v.markAuthentic(t)
 	}
@@ -186,18 +185,20 @@ func (v *Voter) prepareCase(t *task, attempt *pb.Attempt, received *bundle.Bundl
 		change, err = justification.ParseChange(attempt.GetSignedProposal().GetProposal().GetChange())
 	}
 	if domain == nil || domain.Rule == nil && !domain.IsObserved || err != nil || log.Quarantined.Contains(v.config.Self) {
-		return // The ledger would ignore a vote.
+		v.evidence.RecycleBundle(t.id) // The ledger would ignore a vote.
+		return
 	}
 	t.judged = &justification.Case{
 		ProposalID: t.proposalID, Change: change, Bundle: received, Policy: domain.Policy,
 		ExpiresAtMs: attempt.GetSignedProposal().GetExpiresAtMs(), JudgeVersion: log.Validators[v.config.Self].GetJudgeVersion(),
 	}
+	t.checkTime = estimateCheckTime(t.judged)
 }
 
 // HandleCheck implements evidence.Handler.
-func (v *Voter) HandleCheck(attemptID signing.Digest) {
+func (v *Voter) HandleCheck(attemptID signing.Digest, manifest *pb.Manifest) {
 	t := v.ensureTask(attemptID)
-	t.isEvidenceChecked = true
+	t.isEvidenceChecked, t.manifest = true, manifest
 	v.markAuthentic(t)
 	v.completeCheck(t)
 }
@@ -360,8 +361,8 @@ func (v *Voter) Reconcile() {
 	v.orderedTasks = slices.DeleteFunc(v.orderedTasks, func(t *task) bool { return t.isRemoved })
 	v.unsent = slices.DeleteFunc(v.unsent, func(t *task) bool { return t.isRemoved })
 	v.uncut = slices.DeleteFunc(v.uncut, func(t *task) bool { return t.isRemoved })
-	v.isMemoryScarce = v.config.GetFreeMemoryBytes != nil && v.config.GetFreeMemoryBytes() < v.config.MemoryBytes/4
 	v.judgeQueue.Tick(now)
+	v.config.Author.SetJudgeTime(v.GetJudgeTime())
 	v.activateParked(now)
 	for _, t := range v.orderedTasks {
 		switch {

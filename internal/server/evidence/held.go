@@ -1,0 +1,119 @@
+package evidence
+
+import (
+	"container/list"
+	"fmt"
+	"sync"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// heldBundle is a record's verified bundle in packed form, in memory or in the spool.
+//
+// Invariant: bytes from the spool are verified again like a push, so a faulty disk can lose a bundle but not change it.
+type heldBundle struct {
+	contentSize    uint64
+	packedSize     int
+	manifestDigest []byte
+	// isReplaced is set once bytes that match the shard root have replaced a wrong packing.
+	isReplaced bool
+	// spoolElement is the record's element of spool.candidates, or nil.
+	spoolElement *list.Element
+
+	// The loop holds mutex to write the fields below, and a job to read them.
+	mutex sync.Mutex
+	// resident is nil while the bundle is at extent.
+	resident *verifiedBundle
+	extent   spoolExtent
+}
+
+func (h *heldBundle) setLocation(resident *verifiedBundle, extent spoolExtent) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.resident, h.extent = resident, extent
+}
+
+// loadBundle returns the packed form of h, and its contents if needsContents. It runs outside the loop.
+// A read of the spool may fail once the attempt is released.
+func (c *codec) loadBundle(h *heldBundle, needsContents bool) (*verifiedBundle, *bundle.Bundle, error) {
+	h.mutex.Lock()
+	verified, extent := h.resident, h.extent
+	h.mutex.Unlock()
+	if verified == nil {
+		data, err := extent.readBytes()
+		if err != nil {
+			return nil, nil, err
+		}
+		uncached := codec{maxBundleBytes: c.maxBundleBytes, cache: &itemCache{}}
+		verified, unpacked, err := uncached.unpackWithSalt(data, extent.salt, h.manifestDigest)
+		if err != nil {
+			return nil, nil, fmt.Errorf("unpack a bundle from the spool: %w", err)
+		}
+		return verified, unpacked.bundle, nil
+	}
+	if !needsContents {
+		return verified, nil, nil
+	}
+	unpacked := verified.newContents()
+	return verified, unpacked.bundle, verified.decodeRemainingItems(&unpacked, &itemCache{}, bundle.OpenContent)
+}
+
+// holdBundle gives the record verified, in place of any earlier packing, and charges it to account.
+func (s *Service) holdBundle(r *record, account int, verified *verifiedBundle) {
+	if r.held == nil {
+		r.held = &heldBundle{
+			contentSize:    verified.packed.contentSize,
+			manifestDigest: r.attempt.GetSignedProposal().GetProposal().GetManifestDigest(),
+		}
+	} else {
+		s.dropPackedBundle(r)
+		r.held.isReplaced = true
+	}
+	r.held.packedSize = verified.packed.getSize()
+	r.held.setLocation(verified, spoolExtent{})
+	s.resizeRecord(r, account, verified.heldBytes)
+}
+
+// dropPackedBundle refunds the memory or the spool space of r.held. Jobs that have begun keep a resident bundle.
+func (s *Service) dropPackedBundle(r *record) {
+	if held := r.held; held.resident == nil {
+		s.spool.releaseExtent(held.extent)
+	} else {
+		s.spool.removeCandidate(held)
+		s.shrinkRecord(r, held.resident.heldBytes)
+	}
+}
+
+// dropContents refunds the memory of the bundle that HandleBundle delivered, and returns its buffer.
+func (s *Service) dropContents(r *record) *[]byte {
+	dropped := r.contents
+	r.contents, s.unpackedBytes = contents{}, s.unpackedBytes-dropped.heldBytes
+	s.shrinkRecord(r, dropped.heldBytes)
+	return dropped.buffer
+}
+
+// HasMemoryForContents reports whether the Handler may keep a further bundle unpacked while its judge runs.
+func (s *Service) HasMemoryForContents() bool {
+	return s.unpackedBytes <= s.memory.memoryBytes/unpackedMemoryDivisor
+}
+
+// RecycleBundle is DetachBundle for a bundle that nothing reads any more.
+func (s *Service) RecycleBundle(attemptID signing.Digest) (unpack func() (*bundle.Bundle, error)) {
+	unpack, recycle := s.DetachBundle(attemptID)
+	recycle()
+	return unpack
+}
+
+// DetachBundle stops accounting for the bundle that HandleBundle delivered, and lets its packed form move to the spool.
+// The attempt must not have been released. unpack returns a new copy. recycle may be called once, and reuses the memory
+// of the delivered one, whose contents nothing may read afterwards. Both are safe for concurrent use.
+func (s *Service) DetachBundle(attemptID signing.Digest) (unpack func() (*bundle.Bundle, error), recycle func()) {
+	r := s.records[attemptID]
+	buffer, held := s.dropContents(r), r.held
+	s.spool.addCandidate(r)
+	return func() (*bundle.Bundle, error) {
+		_, unpacked, err := s.codec.loadBundle(held, true)
+		return unpacked, err
+	}, func() { recycleBuffer(buffer) }
+}

@@ -1,0 +1,214 @@
+package evidence
+
+import (
+	"container/list"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/runloop"
+)
+
+// SpoolFile is a temporary file that is never synced. Close frees its space, and may overlap ReadAt.
+type SpoolFile interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+}
+
+// spool keeps the packed bundles that wait long for their decision on disk. A restarted validator pulls them again.
+//
+// Invariants:
+//
+//  1. Only the oldest bundles beyond maxResidentBytes are written, so quick judges cause no I/O.
+//  2. A bundle leaves memory only after its write has succeeded. So a full or faulty disk lowers CountFreeSlots,
+//     and loses nothing.
+//  3. Segments are only appended to, one job at a time, and closed with their last bundle.
+//     The open ones take at most capacityBytes, and the batch that fills the last.
+type spool struct {
+	maxResidentBytes, capacityBytes uint64
+	// candidates lists the records whose contents were recycled and whose packed bundles are in memory, oldest first.
+	candidates    list.List
+	residentBytes uint64
+	// meanPackedBytes is a moving average over the candidates.
+	meanPackedBytes uint64
+
+	// segments holds the open ones. current is nil, or the one that the next job appends to.
+	segments  map[*spoolSegment]struct{}
+	current   *spoolSegment
+	fileBytes uint64
+	isWriting bool
+	// retryAt is the end of the pause after a failed write.
+	retryAt time.Duration
+}
+
+type spoolSegment struct {
+	file SpoolFile
+	size int64
+	// useCount counts its bundles, and 1 while it is spool.current.
+	useCount int
+}
+
+type spoolExtent struct {
+	segment *spoolSegment
+	offset  int64
+	size    int
+	// salt stays in memory, because the manifest digest does not cover it.
+	salt []byte
+}
+
+func (e spoolExtent) readBytes() ([]byte, error) {
+	data := make([]byte, e.size)
+	if _, err := e.segment.file.ReadAt(data, e.offset); err != nil {
+		return nil, fmt.Errorf("read %d bytes at offset %d of the spool: %w", e.size, e.offset, err)
+	}
+	return data, nil
+}
+
+func newSpool(memoryBytes uint64) *spool {
+	return &spool{
+		maxResidentBytes: memoryBytes / residentMemoryDivisor, capacityBytes: spoolMemoryFactor * memoryBytes,
+		segments: map[*spoolSegment]struct{}{},
+	}
+}
+
+func (p *spool) addCandidate(r *record) {
+	if held := r.held; held.resident != nil && held.spoolElement == nil {
+		held.spoolElement, p.residentBytes = p.candidates.PushBack(r), p.residentBytes+held.resident.heldBytes
+		p.meanPackedBytes += uint64(held.packedSize)/spoolSampleCount - p.meanPackedBytes/spoolSampleCount
+	}
+}
+
+func (p *spool) removeCandidate(held *heldBundle) {
+	if held.spoolElement != nil {
+		p.candidates.Remove(held.spoolElement)
+		held.spoolElement, p.residentBytes = nil, p.residentBytes-held.resident.heldBytes
+	}
+}
+
+func (p *spool) releaseExtent(extent spoolExtent) { extent.segment.useCount-- }
+
+// getFreeSpoolBytes returns 0 while writes fail.
+func (s *Service) getFreeSpoolBytes() uint64 {
+	p := s.spool
+	if s.config.CreateSpoolFile == nil || s.config.Scheduler.GetElapsed() < p.retryAt {
+		return 0
+	}
+	return p.capacityBytes - min(p.fileBytes, p.capacityBytes)
+}
+
+// CountFreeSlots returns the number of further bundles for which the memory and the spool have room.
+// It is negative if the heap is too large.
+func (s *Service) CountFreeSlots() int {
+	if s.config.GetFreeMemoryBytes == nil {
+		return math.MaxInt32
+	}
+	heapBytes := s.config.GetFreeMemoryBytes()
+	totalBytes := heapBytes + int64(s.getFreeSpoolBytes())
+	return int(min(heapBytes/pendingAttemptBytes, totalBytes/int64(pendingAttemptBytes+s.spool.meanPackedBytes)))
+}
+
+// maintainSpool closes the segments without bundles, and starts a write if too many bundles are in memory.
+func (s *Service) maintainSpool() {
+	p := s.spool
+	if p.isWriting {
+		return
+	}
+	needsWrite := p.residentBytes > p.maxResidentBytes
+	if last := p.current; last != nil &&
+		(uint64(last.size) >= p.capacityBytes/spoolSegmentCount || !needsWrite && last.useCount == 1) {
+		last.useCount, p.current = last.useCount-1, nil
+	}
+	var unused []*spoolSegment
+	for segment := range p.segments {
+		if segment.useCount == 0 {
+			unused, p.fileBytes = append(unused, segment), p.fileBytes-uint64(segment.size)
+			delete(p.segments, segment)
+		}
+	}
+	if len(unused) > 0 {
+		s.config.Scheduler.RunJob(runloop.PoolDisk, func() { closeSegments(unused) }, func() {})
+	}
+	if needsWrite && s.getFreeSpoolBytes() > 0 {
+		s.writeCandidates()
+	}
+}
+
+func closeSegments(segments []*spoolSegment) {
+	for _, segment := range segments {
+		_ = segment.file.Close() // Nothing needs its bytes.
+	}
+}
+
+// spoolWrite is one bundle of a job.
+type spoolWrite struct {
+	record   *record
+	verified *verifiedBundle
+	extent   spoolExtent
+}
+
+// writeCandidates moves the oldest candidates to the spool.
+func (s *Service) writeCandidates() {
+	p := s.spool
+	var writes []spoolWrite
+	var batchBytes uint64
+	for element := p.candidates.Front(); element != nil && batchBytes < maxSpoolBatchBytes &&
+		batchBytes < p.residentBytes-p.maxResidentBytes; element = element.Next() {
+		r := element.Value.(*record)
+		writes = append(writes, spoolWrite{record: r, verified: r.held.resident})
+		batchBytes += r.held.resident.heldBytes
+	}
+	segment, segmentBytes := p.current, p.capacityBytes/spoolSegmentCount+batchBytes
+	var endOffset int64
+	var err error
+	p.isWriting = true
+	s.config.Scheduler.RunJob(runloop.PoolDisk, func() {
+		if segment == nil {
+			var file SpoolFile
+			if file, err = s.config.CreateSpoolFile(segmentBytes); err != nil {
+				return
+			}
+			segment = &spoolSegment{file: file, useCount: 1}
+		}
+		endOffset, err = appendBundles(segment, writes)
+	}, func() {
+		if p.isWriting, p.current = false, segment; segment != nil {
+			p.segments[segment] = struct{}{}
+			p.fileBytes, segment.size = p.fileBytes+uint64(endOffset-segment.size), endOffset
+		}
+		if err != nil {
+			p.retryAt = s.config.Scheduler.GetElapsed() + spoolRetryDelay
+			s.config.Logger.Warn("pending evidence stays in memory, which limits the pending proposals", "error", err)
+			return
+		}
+		for _, write := range writes {
+			if r := write.record; !r.isRemoved && r.held.resident == write.verified {
+				s.dropPackedBundle(r)
+				r.held.setLocation(nil, write.extent)
+				segment.useCount++
+			}
+		}
+		s.maintainSpool()
+	})
+}
+
+// appendBundles sets the extents of writes, and returns the new size of segment. It runs outside the loop.
+func appendBundles(segment *spoolSegment, writes []spoolWrite) (endOffset int64, err error) {
+	buffer := acquireBuffer(maxPooledSize)
+	defer recycleBuffer(buffer)
+	endOffset = segment.size
+	for index := range writes {
+		verified := writes[index].verified
+		data := verified.complete
+		if data == nil {
+			data = verified.packed.appendEncoding((*buffer)[:0])
+		}
+		if _, err := segment.file.WriteAt(data, endOffset); err != nil {
+			return endOffset, fmt.Errorf("write %d bytes at offset %d of the spool: %w", len(data), endOffset, err)
+		}
+		writes[index].extent = spoolExtent{segment: segment, offset: endOffset, size: len(data), salt: verified.salt}
+		endOffset += int64(len(data))
+	}
+	return endOffset, nil
+}

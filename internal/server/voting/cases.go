@@ -1,0 +1,56 @@
+package voting
+
+import "github.com/pilgrim-cloud/declog/justification"
+
+// A task's case has its unpacked bundle until nothing is expected to read it soon. From then on, each reader unpacks
+// a copy of its own, and the case keeps only the results of its checks.
+//
+// Invariant: the memory of a bundle is reused only while no job of readCase runs, and no judge can be reading it.
+
+// readCase runs work on the task's case outside the loop, and then done.
+func (v *Voter) readCase(t *task, work func(judged *justification.Case), done func()) {
+	judged := t.judged
+	t.readerCount++
+	v.checks.runCheck(check{
+		client: t.getClient(), estimatedTime: t.checkTime,
+		work: func() { work(judged) },
+		done: func() {
+			t.readerCount--
+			done()
+		},
+	})
+}
+
+func (t *task) hasIdleContents() bool {
+	return !t.isRemoved && t.judged != nil && t.judged.LoadBundle == nil && t.readerCount == 0
+}
+
+// mayAwaitJudge reports whether the task has contents that have passed the screening, and that no judge has got.
+func (t *task) mayAwaitJudge() bool {
+	return t.hasIdleContents() && !t.wasJudgeCalled && t.isScreened && t.screenedJudgment == nil
+}
+
+// unloadCase frees the contents of a task whose judge is not called soon.
+func (v *Voter) unloadCase(t *task) {
+	if t.mayAwaitJudge() {
+		t.judged = t.judged.UnloadCase(nil)
+		t.judged.LoadBundle = v.evidence.RecycleBundle(t.id)
+	}
+}
+
+// lendCase hands the contents to the judge call that is about to start, which frees them once it has read them.
+func (v *Voter) lendCase(t *task) {
+	if t.mayAwaitJudge() {
+		unpack, recycle := v.evidence.DetachBundle(t.id)
+		t.judged = t.judged.UnloadCase(recycle)
+		t.judged.LoadBundle = unpack
+	}
+}
+
+// recycleBundle frees the contents of a task that has its vote. No judge may be reading them.
+func (v *Voter) recycleBundle(t *task) {
+	if t.hasIdleContents() {
+		t.judged = t.judged.WithBundle(nil)
+		t.judged.LoadBundle = v.evidence.RecycleBundle(t.id)
+	}
+}

@@ -1,0 +1,27 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const spoolFileName = "spool" + temporarySuffix
+
+// CreateSpoolFile returns an empty file without a name, whose space is freed when it is closed, also by a crash.
+// It refuses unless sizeBytes fit on the disk beside the free space that the log needs. Calls must not overlap.
+func (s *Store) CreateSpoolFile(sizeBytes uint64) (vfs.File, error) {
+	neededBytes := sizeBytes + s.hotBytes/partitionsPerWindow
+	if usage, err := s.root.fs.GetDiskUsage(s.root.path); err == nil && usage.AvailBytes < neededBytes {
+		return nil, fmt.Errorf("the disk has %d free bytes, expected at least %d", usage.AvailBytes, neededBytes)
+	}
+	file, err := s.root.fs.OpenReadWrite(s.root.getPath(spoolFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.root.removeFile(spoolFileName); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
