@@ -67,7 +67,7 @@ func (c *Core) MeasureQuorumDelay(now time.Duration) {
 func (c *Core) requestLatencyProbe(interval time.Duration) {
 	m := &c.latency
 	if longest := m.getLongestSample(); longest > c.timers.grace && m.samples[0] < longest/4 {
-		interval = c.timers.probe
+		interval = c.timers.gossip
 	}
 	if m.isProbing || m.startedAt != 0 && !c.checkDeadline(m.startedAt+interval) {
 		return

@@ -42,3 +42,17 @@ func TestLargeCommitteeReplacesFiveStallingLeadersInTime(t *testing.T) {
 	c.requireProgress(10*time.Second - 100*time.Millisecond)
 	c.requireTerm(term + 5)
 }
+
+func TestHealEndsTheExtensionOfALargeCommitteeInTime(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	c := startStableCluster(t, 128)
+	c.minSyncDelay = maxQuorumDelay
+	if !c.runUntil(time.Minute, func() bool { return c.nodes[5].core.latency.getLongestSample() >= maxQuorumDelay }) {
+		t.Fatalf("the quorum delay is %v, expected %v", c.nodes[5].core.getQuorumDelay(), maxQuorumDelay)
+	}
+	c.stallLeaders(5)
+	c.minSyncDelay = 0
+	c.runFor(maxQuorumDelay) // The syncs in progress end.
+	c.requireProgress(10 * time.Second)
+}

@@ -30,8 +30,8 @@ type timers struct {
 	stable time.Duration
 	// retransmit is the time between repetitions of an unanswered message.
 	retransmit time.Duration
-	// broadcast replaces retransmit, and probe replaces gossip, for the messages that every replica sends to all.
-	broadcast, probe time.Duration
+	// broadcast replaces retransmit for the messages that every replica sends to all.
+	broadcast time.Duration
 	// grace is the time after which a late Tick or an unanswered request for recent blocks counts. A disconnected leader has a quarter of it.
 	grace time.Duration
 	// gossip is the time between progress reports, and idleGossip the same while there is no work.
@@ -65,7 +65,6 @@ func deriveTimers(config Config) timers {
 		idleGossip:     timeout * 5 / 14,
 		retransmit:     timeout / 3,
 		broadcast:      paceBroadcasts(timeout/3, config),
-		probe:          paceBroadcasts(timeout/14, config),
 		grace:          timeout / 7,
 		gossip:         timeout / 14,
 		penalty:        timeout,

@@ -14,15 +14,13 @@ const (
 	// The meter sleeps for a random time around meanSampleInterval, so that it cannot follow the period of a CPU quota.
 	meanSampleInterval = 100 * time.Millisecond
 	// Late sleeps count over about five seconds. Stolen time is exact, and counts over about two.
-	lostTimeSampleCount, stolenTimeSampleCount = 48, 20
+	lostTimeSampleCount, stolenTimeSampleCount = 48, 21
 	// minStallTime exceeds the time for which Go's scheduler lets busy goroutines delay a timer.
 	minStallTime = 25 * time.Millisecond
-	// lateSleepWeight keeps the chance in so few samples from making one of equally slow hosts stand out.
-	lateSleepWeight = 0.5
 )
 
 // lostTimeMeter estimates the share of the time in which the host does not run the process, whatever the process does.
-// That is the greater of two shares: the CPU time that the hypervisor steals, and the sleeps that end much too late.
+// It combines two shares: the CPU time that the hypervisor steals, and the sleeps that end much too late.
 // One long pause counts as one sleep. It is safe for concurrent use.
 type lostTimeMeter struct {
 	mutex sync.Mutex
@@ -38,7 +36,7 @@ type lostTimeSample struct {
 
 // measureLostTime runs until ctx ends.
 func (m *lostTimeMeter) measureLostTime(ctx context.Context) {
-	const samplesPerRead = 4
+	const samplesPerRead = 10 // A read takes about a millisecond on a large host.
 	var sample lostTimeSample
 	for count := 0; ; count++ {
 		duration, startedAt := meanSampleInterval/2+rand.N(meanSampleInterval), time.Now()
@@ -71,9 +69,11 @@ func (m *lostTimeMeter) getLostShare() float64 {
 			lateCount++
 		}
 	}
-	share := lateSleepWeight * float64(lateCount) / lostTimeSampleCount
+	// A small share counts half, so that the chance in so few samples makes none of equally slow hosts stand out.
+	lateShare := float64(lateCount) / lostTimeSampleCount
+	share := lateShare * (1 + lateShare) / 2
 	if first.totalSeconds > 0 && last.totalSeconds > first.totalSeconds {
-		share = max(share, (last.stolenSeconds-first.stolenSeconds)/(last.totalSeconds-first.totalSeconds))
+		share += (1 - share) * (last.stolenSeconds - first.stolenSeconds) / (last.totalSeconds - first.totalSeconds)
 	}
 	return share
 }

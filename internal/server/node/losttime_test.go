@@ -2,14 +2,15 @@ package node
 
 import "testing"
 
-func TestLostShareIsTheGreaterOfStolenTimeAndLateSleeps(t *testing.T) {
+func TestLostShareCombinesStolenTimeAndLateSleeps(t *testing.T) {
 	for name, test := range map[string]struct {
 		sampleCount, lateCount int
 		stolenShare, expected  float64
 	}{
 		"too few samples": {stolenTimeSampleCount - 1, lostTimeSampleCount, 0.5, 0},
-		"late sleeps":     {lostTimeSampleCount, lostTimeSampleCount / 2, 0.125, 0.25},
-		"stolen time":     {lostTimeSampleCount, 1, 0.25, 0.25},
+		"late sleeps":     {lostTimeSampleCount, lostTimeSampleCount / 2, 0, 0.375},
+		"stolen time":     {lostTimeSampleCount, 0, 0.25, 0.25},
+		"both":            {lostTimeSampleCount, lostTimeSampleCount / 2, 0.25, 0.53125},
 		"an old stall":    {2 * lostTimeSampleCount, lostTimeSampleCount, 0, 0},
 	} {
 		var meter lostTimeMeter
