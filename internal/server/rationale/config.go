@@ -29,6 +29,7 @@ type Syncer interface {
 // Outbox is a mempool.Outbox, which documents the methods.
 type Outbox interface {
 	RequestBallot()
+	IsOftenLate() bool
 	IsSettled(sequence uint64) bool
 	GetAttemptQuota() (usedBytes, unusedBytes int)
 }
