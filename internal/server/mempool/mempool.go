@@ -154,7 +154,6 @@ func (m *Mempool) HandleExecuted(header *pb.BlockHeader, batch *ledger.Batch) {
 	now := m.config.GetElapsed()
 	m.monitor.RecordBlock(now-m.executionStartedAt, isBlockFull(header.GetRound(), batch))
 	m.outbox.handleExecuted(batch)
-	m.outbox.lateness.recordBlock(header, batch, m.config.Self)
 	if header.GetTerm() == m.config.Consensus.GetConsensusStatus().Term {
 		m.outbox.executedRound = header.GetRound()
 	}

@@ -51,7 +51,6 @@ type Outbox struct {
 	overdue *pb.SignedBallot
 	// queueTime is the time for which the last overdue ballot has held back the content of the next.
 	queueTime time.Duration
-	lateness  lateness
 }
 
 type sentBallot struct {

@@ -29,7 +29,6 @@ type Syncer interface {
 // Outbox is a mempool.Outbox, which documents the methods.
 type Outbox interface {
 	RequestBallot()
-	IsOftenLate() bool
 	IsSettled(sequence uint64) bool
 	GetAttemptQuota() (usedBytes, unusedBytes int)
 }

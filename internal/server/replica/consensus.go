@@ -102,7 +102,6 @@ func (r *Replica) applyEffects() (hasExecuted bool) {
 			if r.GetView() != nil {
 				r.publishView() // Clients need not wait for the execution of the next block.
 			}
-			r.sendVerdictsAhead(effect.ID, effect.Block.GetHeader())
 			startedAt := r.environment.GetElapsed()
 			r.core.HandleExecuted(effect.ID, r.executeBlock(effect.ID, effect.Block))
 			r.environment.RecordStepSince(trace.VoterExecution, startedAt)
@@ -166,17 +165,6 @@ func (r *Replica) sendVote(token uint64) {
 	r.mempool.RecordVote()
 	r.Tick()
 	r.executor.PrepareProposed()
-}
-
-// sendVerdictsAhead precedes the execution of a certified block. The finalization of its parent has released verdicts,
-// which a validator that is often late sends now, and not with its next vote.
-func (r *Replica) sendVerdictsAhead(id signing.Digest, certified *pb.BlockHeader) {
-	if !r.outbox.IsOftenLate() || !r.IsParticipating() || id != r.core.GetStatus().CertifiedID {
-		return
-	}
-	if r.rationales.author.ExpectBlock(certified.GetHeight() + 1); r.voter.HasVerdictsDue() {
-		r.outbox.SendAheadOfVote()
-	}
 }
 
 // hasWork includes content in the last finalized block, because followers learn of its
