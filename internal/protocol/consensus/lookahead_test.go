@@ -209,3 +209,19 @@ func TestVoteAfterAPreparedFileAwaitsTheWriteOfItsBlock(t *testing.T) {
 	r.requireVote(false, r.buildBlock(chain[3], 1, ""), nil)
 	r.requireEffects("StoreBlock", "Persist")
 }
+
+func TestLeaderWithALookaheadSendsTheCertificateOnlyWithItsProposal(t *testing.T) {
+	t.Parallel()
+	for _, hasLookahead := range []bool{false, true} {
+		r := newLeadingReplica(t)
+		r.core.proposer.node.block.Payload = make([]byte, minEarlyCertificatePayloadBytes)
+		if r.sent = nil; hasLookahead {
+			r.deliverLookahead()
+		}
+		r.certifyProposal(testBlockInterval)
+		isAnnounced := slices.ContainsFunc(r.sent, func(sent *pb.ConsensusMessage) bool { return sent.GetUpdate() != nil })
+		if isAnnounced == hasLookahead {
+			t.Errorf("isAnnounced is %t with hasLookahead %t, expected the opposite", isAnnounced, hasLookahead)
+		}
+	}
+}

@@ -191,10 +191,9 @@ func (c *Core) handleVote(signer int, vote *pb.BlockVote) {
 	if p.ballotDigests[signer] = ballotDigest; c.verifyThreshold(&p.votes, c.committee.GetQuorumSize()) {
 		certificate := p.buildCertificate()
 		p.stragglerDeadline = c.now + min(c.now-p.proposedAt, c.timers.grace)
-		if c.shouldAnnounceCertificate() {
+		if p.isDeferring = c.canDeferFinality(); c.shouldAnnounceCertificate() {
 			c.emitEffect(Broadcast{wrapCertificates(&pb.CertificateSet{HighestCertificate: certificate}, nil)})
 		}
-		p.isDeferring = c.canDeferFinality()
 		c.adoptQuorumCertificate(certifiedBlock{id: p.node.id, certificate: certificate})
 	}
 }
@@ -211,9 +210,13 @@ func (p *proposer) buildCertificate() *pb.QuorumCertificate {
 // shouldAnnounceCertificate reports whether the certificate of the latest proposal is worth a broadcast ahead of the next one.
 // The followers then execute a large block while the leader does, and clients do not wait for a proposal that is far off.
 // In a round that is much longer than the block interval, the next proposal follows at once and CPU time may be short.
+// A leader that has executed the block ahead proposes at once too, and saves the message.
 func (c *Core) shouldAnnounceCertificate() bool {
 	p := &c.proposer
 	block, spareTime := p.node.block, p.proposedAt+c.getProposalInterval(p.node)-c.now
+	if p.isDeferring && spareTime <= 0 && c.demand.HasRecords && !c.demand.IsCongested {
+		return false
+	}
 	isLarge := len(block.GetPayload()) >= minEarlyCertificatePayloadBytes
 	hasReceipts := block.GetHeader().GetCheckpoint().GetLogSize() > block.GetParentCertificate().GetHeader().GetCheckpoint().GetLogSize()
 	return spareTime > c.config.BlockInterval || hasReceipts && spareTime > -c.config.BlockInterval/2 || isLarge && !c.config.HasSingleCore

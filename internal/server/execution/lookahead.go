@@ -42,14 +42,10 @@ type lookahead struct {
 	deliver     func(signing.Digest, *pb.Checkpoint)
 }
 
-// AdvanceLookahead executes the stored proposals of a leader, and passes the checkpoint of the latest to deliver.
-// It first copies the ledger if necessary. snapshot is the latest one of a finalized block, or nil.
-func (e *Executor) AdvanceLookahead(snapshot *ledger.Snapshot, deliver func(signing.Digest, *pb.Checkpoint)) {
-	if e.lookahead != nil {
-		e.executeQueued()
-		return
-	}
-	if len(e.proposed) == 0 || e.proposed[len(e.proposed)-1].header.GetRound() < firstLookaheadRound {
+// StartLookahead copies a leader's ledger, unless there is a copy. That executes each stored proposal, and passes the
+// checkpoint of the latest to deliver. snapshot is the latest one of a finalized block, or nil.
+func (e *Executor) StartLookahead(snapshot *ledger.Snapshot, deliver func(signing.Digest, *pb.Checkpoint)) {
+	if e.lookahead != nil || len(e.proposed) == 0 || e.proposed[len(e.proposed)-1].header.GetRound() < firstLookaheadRound {
 		return
 	}
 	e.lookahead = &lookahead{startedAt: e.environment.GetElapsed(), queue: slices.Clone(e.proposed), deliver: deliver}
@@ -90,7 +86,7 @@ func (e *Executor) runLookaheadJob(pool runloop.Pool, work func(), finish func()
 
 func (e *Executor) executeQueued() {
 	l := e.lookahead
-	if l.state == nil || len(l.queue) == 0 {
+	if l == nil || l.state == nil || len(l.queue) == 0 {
 		return
 	}
 	state, blocks := l.state, l.queue

@@ -51,7 +51,7 @@ func (s *lookaheadScript) proposeBlocks(count int) {
 		}
 		block := &pb.Block{Header: s.header, Payload: ballot.EncodePayload(nil)}
 		s.executor.AddProposed(signing.HashBlockHeader(s.header), block)
-		s.executor.AdvanceLookahead(nil, nil)
+		s.executor.StartLookahead(nil, nil)
 	}
 }
 

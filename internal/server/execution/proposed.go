@@ -33,7 +33,8 @@ type storedBlock struct {
 	isDecoding, isPrepared bool
 }
 
-// AddProposed queues a stored block for DecodeProposed.
+// AddProposed queues a stored block for DecodeProposed. A leader's lookahead starts on it at once, beside the
+// execution of its parent on the loop.
 func (e *Executor) AddProposed(id signing.Digest, block *pb.Block) {
 	stored := &storedBlock{id: id, header: block.GetHeader(), height: block.GetHeader().GetHeight()}
 	stored.getBatch = sync.OnceValue(func() *ledger.Batch {
@@ -43,6 +44,7 @@ func (e *Executor) AddProposed(id signing.Digest, block *pb.Block) {
 	})
 	e.proposed = append(e.proposed, stored)
 	e.lookahead.addBlock(stored, len(block.GetPayload()))
+	e.executeQueued()
 }
 
 // DropUndecoded empties the queue of AddProposed. It is called when those blocks may be orphaned.

@@ -18,7 +18,7 @@ func (r *Replica) decodeProposed() {
 			r.rationales.handleProposed(block)
 			if !r.config.HasSingleCore { // Otherwise it would delay the vote, after which it starts.
 				if r.leader == r.config.Self {
-					r.executor.AdvanceLookahead(r.snapshots.GetLatest(), r.handleLookahead)
+					r.executor.StartLookahead(r.snapshots.GetLatest(), r.handleLookahead)
 				}
 				r.executor.PrepareProposed()
 			}
