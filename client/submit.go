@@ -125,7 +125,8 @@ func (c *Client) submitRequest(ctx context.Context, request Request, detach bool
 		s.needsLookup.Store(isRepeated || s.bundle.GetSize() > maxUnaskedUploadBytes || c.pool.hasRefused(ingress))
 		delivery := operation[*verify.Decision]{
 			send: s.send, first: ingress, hedgeDelay: getHedgeDelay(s.bundle.GetSize()),
-			getDeadline: c.pool.getPhaseDeadline, rankEndpoint: c.pool.rankIngress, budget: c.pool.budget, usesFallbacks: true,
+			getDeadline: c.pool.getPhaseDeadline, rankEndpoint: c.pool.rankIngress, budget: c.pool.budget,
+			usesFallbacks: true,
 		}
 		decision, err := execute(ctx, c.pool, delivery)
 		if errors.Is(err, errUnknownSalt) {

@@ -53,7 +53,10 @@ func decodeCharacterDumps(text *indexedText, yield func(int, []byte) bool) {
 }
 
 // decodeDumps joins the data of consecutive lines. decodeLine gets the group size of the previous line, or 0.
-func decodeDumps(text *indexedText, yield func(int, []byte) bool, decodeLine func(line []byte, previousGroupBytes int) (data []byte, groupBytes int)) {
+func decodeDumps(
+	text *indexedText, yield func(int, []byte) bool,
+	decodeLine func(line []byte, previousGroupBytes int) (data []byte, groupBytes int),
+) {
 	var decoded []byte
 	var dumpOffset, lineStart, dumpGroupBytes int
 	finishDump := func() bool {

@@ -61,7 +61,8 @@ func (k *keywordIndex) addKeyword(text string, keywordNumber int) {
 	prefixMask := uint64(math.MaxUint64) >> (64 - 8*min(len(text), 8))
 	added := &keyword{text, keywordNumber, (loadPaddedWord([]byte(text)) | caseBits) & prefixMask, prefixMask}
 	for nextByte := range 256 {
-		hash, mask := hashKeywordPrefix(uint32(loadPaddedWord(append([]byte(text), byte(nextByte))))), uint16(math.MaxUint16)
+		word := uint32(loadPaddedWord(append([]byte(text), byte(nextByte))))
+		hash, mask := hashKeywordPrefix(word), uint16(math.MaxUint16)
 		if len(text) > keywordPrefixBytes {
 			mask = 1 << (text[keywordPrefixBytes] & 15)
 		}
@@ -101,7 +102,8 @@ func (k *keywordIndex) findKeywords(text []byte) (matches []keywordMatch) {
 	return matches
 }
 
-// findCandidates returns a word whose bit n is set if text[n] can begin a keyword. It has no branch that depends on a byte.
+// findCandidates returns a word whose bit n is set if text[n] can begin a keyword.
+// It has no branch that depends on a byte.
 func (k *keywordIndex) findCandidates(text []byte) (candidates uint64) {
 	const windowBytes = wordBits + 4
 	validBits := uint64(math.MaxUint64) >> max(wordBits-len(text), 0)

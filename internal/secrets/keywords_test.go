@@ -14,9 +14,10 @@ func FuzzKeywordIndexMatchesNaiveSearch(f *testing.F) {
 	for number, keyword := range keywords {
 		index.addKeyword(keyword, number)
 	}
-	for _, text := range []string{"", "e", "EY", "a SeCret_KEY", "\xffkeykey\"DATA\":s.", "secret\x7fkey s\x0e", strings.Repeat("-Secret_Key s.ey ", 70)} {
+	for _, text := range []string{"", "e", "EY", "a SeCret_KEY", "\xffkeykey\"DATA\":s.", "secret\x7fkey s\x0e"} {
 		f.Add([]byte(text))
 	}
+	f.Add([]byte(strings.Repeat("-Secret_Key s.ey ", 70))) // It has each keyword at each offset of a word.
 	f.Fuzz(func(t *testing.T, text []byte) {
 		var actual, expected [][2]int
 		for end := range len(text) + 1 {

@@ -18,7 +18,8 @@ func checkProperties(t *testing.T, text []byte) {
 			t.Fatalf("the property for the symbols %q is wrong for %q", symbols, text)
 		}
 	}
-	if expected := hexAlphabet.findEnd(text, 0) == len(text); len(text) >= blockBytes && isHexadecimal(text) != expected {
+	expected := hexAlphabet.findEnd(text, 0) == len(text)
+	if len(text) >= blockBytes && isHexadecimal(text) != expected {
 		t.Fatalf("isHexadecimal(%q) is %t", text, !expected)
 	}
 	compareSearches(t, text)
@@ -39,6 +40,7 @@ func TestEachByteSetsItsPropertiesAtAnyOffset(t *testing.T) {
 
 func FuzzPropertiesMatchTheNaiveSearches(f *testing.F) {
 	f.Add(generateWrappedText(rand.New(rand.NewPCG(5, 6))))
-	f.Add([]byte(`{"a":"0123456789abcdef0123456789abcdef","0123456789abcdef0123456789abcdef":"0123456789abcdef01234567" ab}`))
+	const digest = "0123456789abcdef0123456789abcdef"
+	f.Add([]byte(`{"a":"` + digest + `","` + digest + `":"` + digest[:24] + `" ab}`))
 	f.Fuzz(checkProperties)
 }

@@ -141,7 +141,8 @@ func (s *Scanner) scanText(text []byte, depth int, isCopy bool) error {
 			return err
 		}
 		indexed := newIndexedText(text)
-		if err := s.scanEncoded(indexed, depth); err != nil || indexed.hasProperties(lacksBackslash|lacksPercentSign|lacksOtherEscapes) {
+		lacksEscapes := indexed.hasProperties(lacksBackslash | lacksPercentSign | lacksOtherEscapes)
+		if err := s.scanEncoded(indexed, depth); err != nil || lacksEscapes {
 			return err
 		}
 		if !isCopy {

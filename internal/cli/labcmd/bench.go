@@ -69,12 +69,16 @@ func NewBenchCommand(app *console.Application) *cobra.Command {
 	set.DurationVar(&flags.options.ProgressInterval, "progress", 5*time.Second, "interval between progress lines")
 	flags.generators.addFlags(set)
 	set.BoolVar(&flags.options.HasController, "controller", false, "generator 0 sends no load, so that it applies each step on time")
-	set.BoolVar(&flags.options.SplitsBusyClients, "split-busy-clients", false, "run the busiest clients in all generators, so that all generators have the same rate")
+	set.IntVar(&flags.options.ReadingGeneratorCount, "reading-generators", 0,
+		"the last `N` generators run all followers and readers, and send no proposals")
+	set.BoolVar(&flags.options.SplitsBusyClients, "split-busy-clients", false,
+		"run the busiest clients in all generators, so that all generators have the same rate")
 	set.StringVar(&flags.recordPath, "record", "", "write every result to `FILE`, for --merge")
 	set.StringVar(&flags.profilePrefix, "pprof", "", "write the load generator's profiles to `PREFIX`.cpu and PREFIX.allocs")
 	set.StringSliceVar(&flags.mergedPaths, "merge", nil, "send nothing, and report on these `FILES` of --record")
 	set.StringSliceVar(&flags.externalFaults, "faults", nil,
-		"with --merge, the faults that no step applied, as `NAME=START[-END]`, where END is the return of a lost quorum; times are offsets such as 90s, or Unix times")
+		"with --merge, the faults that no step applied, as `NAME=START[-END]`, "+
+			"where END is the return of a lost quorum; times are offsets such as 90s, or Unix times")
 	set.DurationVar(&flags.window.From, "from", 0, "report only on the proposals from this time of the run")
 	set.DurationVar(&flags.window.To, "to", 0, "report only on the proposals before this time of the run")
 	set.StringSliceVar(&flags.rowNames, "table", nil, "run these `ROWS` of the fault table, or all, and compare them with their targets")
@@ -95,6 +99,10 @@ func (f *benchFlags) resolve() (err error) {
 	}
 	f.options.GeneratorIndex, f.options.GeneratorCount, f.options.StartTime = f.generators.index, f.generators.count, f.generators.startTime
 	const maxRate = 1e6
+	senderCount := max(f.options.GeneratorCount, 1)
+	if f.options.HasController {
+		senderCount--
+	}
 	switch {
 	case !(f.options.Rate > 0 && f.options.Rate <= maxRate):
 		return fmt.Errorf("--rate is %v, expected more than 0 and at most %.0f", f.options.Rate, maxRate)
@@ -106,6 +114,9 @@ func (f *benchFlags) resolve() (err error) {
 		return fmt.Errorf("--rate %v for --duration %v sends no proposal", f.options.Rate, f.options.Duration)
 	case f.options.HasController && f.options.GeneratorCount < 2:
 		return errors.New("--controller needs at least 2 --generators")
+	case f.options.ReadingGeneratorCount < 0 || f.options.ReadingGeneratorCount >= senderCount:
+		return fmt.Errorf("--reading-generators is %d, expected 0 to %d",
+			f.options.ReadingGeneratorCount, senderCount-1)
 	case len(f.externalFaults) > 0 && len(f.mergedPaths) == 0:
 		return errors.New("--faults needs --merge")
 	case f.window.From < 0 || f.window.To != 0 && f.window.To <= f.window.From:

@@ -77,13 +77,17 @@ func printBenchReport(app *console.Application, report *bench.Report) error {
 	}
 	fmt.Fprintf(table, "quiet clients\tp99 %.1f ms\ngenerator's own lag\tp99 %.1f ms\n", report.QuietP99Ms, report.GeneratorLagP99Ms)
 	if busiest := report.BusiestClient; busiest.Share > 0 {
-		fmt.Fprintf(table, "busiest client\t%.0f%% of the load, %.2f%% committed, p99 %.1f ms, without judge time %.1f ms\n",
+		fmt.Fprintf(table,
+			"busiest client\t%.0f%% of the load, %.2f%% committed, p99 %.1f ms, without judge time %.1f ms\n",
 			100*busiest.Share, 100*busiest.CommittedFraction, busiest.P99Ms, busiest.OverheadP99Ms)
 	}
 	fmt.Fprintf(table, "valid committed\t%.2f%%\n", 100*report.ValidCommittedFraction)
 	if overload := report.Overload; overload.RefusedCount > 0 {
-		fmt.Fprintf(table, "overload\t%.0f decisions/s within 2 s; %d refused after p50 %.1f ms, p99 %.1f ms; %d without either in 2 s\n",
-			overload.PromptPerSecond, overload.RefusedCount, overload.RefusalP50Ms, overload.RefusalP99Ms, overload.UnansweredCount)
+		fmt.Fprintf(table,
+			"overload\t%.0f decisions/s within 2 s; %d refused after p50 %.1f ms, p99 %.1f ms; "+
+				"%d without either in 2 s\n",
+			overload.PromptPerSecond, overload.RefusedCount, overload.RefusalP50Ms, overload.RefusalP99Ms,
+			overload.UnansweredCount)
 	}
 	fmt.Fprintf(table, "harmful committed\t%d of %d (plain two-thirds counting: %d)\n",
 		report.HarmfulCommitted, report.HarmfulSubmitted, report.PlainQuorumHarmful)
@@ -96,10 +100,14 @@ func printBenchReport(app *console.Application, report *bench.Report) error {
 			report.FaultP99Ms, report.BaselineP99Ms, formatOptionalNumber("%.2f", report.Goodput), formatOptionalNumber("%.0f ms", report.NormalAfterMs))
 	}
 	if len(report.Faults) > 0 {
-		fmt.Fprintf(table, "committed within 10 s\t%.2f%%, leaving out the time without a quorum and the 10 s after it\n", 100*report.TimelyFraction)
+		fmt.Fprintf(table,
+			"committed within 10 s\t%.2f%%, leaving out the time without a quorum and the 10 s after it\n",
+			100*report.TimelyFraction)
 	}
 	for _, fault := range report.Faults {
-		fmt.Fprintf(table, "  %s\tat %.0f s, no quorum for %.0f s, p99 below 1 s after %s; p99 %.0f ms in the first 20 s, then %.0f ms\n",
+		fmt.Fprintf(table,
+			"  %s\tat %.0f s, no quorum for %.0f s, p99 below 1 s after %s; "+
+				"p99 %.0f ms in the first 20 s, then %.0f ms\n",
 			console.EscapeText(fault.Name), fault.StartSeconds, fault.NoQuorumSeconds,
 			formatOptionalNumber("%.0f ms", fault.RecoveredAfterMs), fault.P99Ms, fault.LaterP99Ms)
 	}
@@ -120,7 +128,8 @@ func printBenchReport(app *console.Application, report *bench.Report) error {
 		fmt.Fprintf(table, "first claim error\t%s\n", console.EscapeText(report.FirstClaimError))
 	}
 	if report.FollowedEntries+report.RandomReads+report.ReadErrors > 0 {
-		fmt.Fprintf(table, "reads\t%d entries followed at a p99 age of %.0f ms, %d random reads at p99 %.1f ms, %d errors\n",
+		fmt.Fprintf(table,
+			"reads\t%d entries followed at a p99 age of %.0f ms, %d random reads at p99 %.1f ms, %d errors\n",
 			report.FollowedEntries, report.FollowerLagP99Ms, report.RandomReads, report.ReadP99Ms, report.ReadErrors)
 	}
 	for _, step := range report.Steps {

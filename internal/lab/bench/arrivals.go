@@ -64,6 +64,8 @@ type Load struct {
 	// HasController gives the first generator no clients, so that their retries cannot delay a step. It is off
 	// because it needs a further process. Turn it on for faults at a high rate; see journal/measurements/fault-table.md.
 	HasController bool
+	// The last ReadingGeneratorCount generators run all followers and readers, and propose nothing. With 0, all do both.
+	ReadingGeneratorCount int
 	// SplitsBusyClients runs each client that has more than a quarter of a generator's rate in all generators, with one
 	// key. It is off because the reference load has one process for each client. Turn it on if the busiest client needs
 	// more CPU time than one generator has; see journal/decisions/peak-scenarios.md.

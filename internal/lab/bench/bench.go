@@ -161,7 +161,7 @@ func (r *run) applyLoad(ctx context.Context, steps *scenario.Runner) error {
 		defer stopProgress()
 		return Drive(ctx, start, r.floods.filterArrivals(r.Arrivals), r.submitProposal)
 	})
-	if r.HasController && r.GeneratorIndex == 0 { // Its counters must cover the load of the other generators.
+	if r.HasController && r.GeneratorIndex == 0 || r.isReadingGenerator() { // It must cover the load of the others.
 		clock.Sleep(ctx, time.Until(start.Add(cmp.Or(r.rowLength, r.Duration))))
 	}
 	return group.Wait()

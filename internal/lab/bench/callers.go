@@ -67,6 +67,7 @@ type Callers struct {
 	ended     client.Counters
 	// releaseMutex is held during releaseDescriptors.
 	releaseMutex sync.Mutex
+	callCount    atomic.Uint64
 }
 
 // GetClient returns the long-lived client of identity.

@@ -20,7 +20,8 @@ func isShortOfDescriptors() bool {
 // releaseDescriptors closes the idle connections of the long-lived clients if descriptors are short.
 // Each client may keep one to every validator, which for 1,000 clients exceeds usual limits.
 func (c *Callers) releaseDescriptors() {
-	if !c.releaseMutex.TryLock() {
+	const checkInterval = 8 // A check takes four system calls.
+	if c.callCount.Add(1)%checkInterval != 0 || !c.releaseMutex.TryLock() {
 		return
 	}
 	defer c.releaseMutex.Unlock()

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// A commit is timely within timelyCommitLatency. That is not expected without a quorum, or for quorumGraceTime after it.
+	// A commit is timely within timelyCommitLatency.
+	// That is not expected without a quorum, or for quorumGraceTime after it.
 	timelyCommitLatency, quorumGraceTime = 10 * time.Second, 10 * time.Second
 	// The p99 is expected to be below recoveredLatency from recoveryTime after a fault on.
 	recoveredLatency, recoveryTime = time.Second, 20 * time.Second
@@ -22,8 +23,8 @@ type FaultReport struct {
 	StartSeconds float64 `json:"start_seconds"`
 	// NoQuorumSeconds is the time without a quorum. The following figures count from its end.
 	NoQuorumSeconds float64 `json:"no_quorum_seconds"`
-	// RecoveredAfterMs is the time in whole seconds until the p99 is below 1 s, both over the next 2 s and until the next
-	// fault. It is nil if that never happens.
+	// RecoveredAfterMs is the time in whole seconds until the p99 is below 1 s, both over the next 2 s and
+	// until the next fault. It is nil if that never happens.
 	RecoveredAfterMs *float64 `json:"recovered_after_ms"`
 	// P99Ms is for the first 20 s, and LaterP99Ms for the rest.
 	P99Ms      float64 `json:"p99_ms"`
@@ -55,7 +56,8 @@ func (l latencySeries) countTimely() (count int) {
 
 // addFaults takes the series of the whole run, which began at runStart.
 func (r *Report) addFaults(faults []scenario.Fault, runStart time.Time, series latencySeries, window Window) {
-	faults = slices.SortedFunc(slices.Values(faults), func(a, b scenario.Fault) int { return a.StartTime.Compare(b.StartTime) })
+	faults = slices.Clone(faults)
+	slices.SortFunc(faults, func(a, b scenario.Fault) int { return a.StartTime.Compare(b.StartTime) })
 	counted := series.selectWindow(window)
 	for index, fault := range faults {
 		start, period := fault.StartTime.Sub(runStart), Window{From: fault.QuorumTime.Sub(runStart)}
@@ -68,7 +70,8 @@ func (r *Report) addFaults(faults []scenario.Fault, runStart time.Time, series l
 		}
 		following := series.selectWindow(period)
 		r.Faults = append(r.Faults, FaultReport{
-			Name: fault.Name, StartSeconds: convertToMs(start) / 1000, NoQuorumSeconds: convertToMs(period.From-start) / 1000,
+			Name: fault.Name, StartSeconds: convertToMs(start) / 1000,
+			NoQuorumSeconds:  convertToMs(period.From-start) / 1000,
 			RecoveredAfterMs: following.measureRecoveryMs(period.From, convertToMs(recoveredLatency)),
 			P99Ms:            following.selectWindow(Window{To: period.From + recoveryTime}).getP99Ms(),
 			LaterP99Ms:       following.selectWindow(Window{From: period.From + recoveryTime}).getP99Ms(),

@@ -41,16 +41,20 @@ func TestReportTimesEachExternalFault(t *testing.T) {
 	})}))
 	report := require.Value(MergeRecords([]string{path}, Window{}, "power=1800000050-1800000060.0", "pause=10s"))[0]
 	pause, power := report.Faults[0], report.Faults[1]
-	actual := []float64{pause.StartSeconds, *pause.RecoveredAfterMs, pause.LaterP99Ms, power.NoQuorumSeconds, *power.RecoveredAfterMs}
+	actual := []float64{
+		pause.StartSeconds, *pause.RecoveredAfterMs, pause.LaterP99Ms, power.NoQuorumSeconds, *power.RecoveredAfterMs,
+	}
 	if expected := []float64{10, 12_000, 200, 10, 12_000}; !slices.Equal(actual, expected) {
 		t.Errorf("figures are %v, expected %v", actual, expected)
 	}
 	// The 200 proposals from 50 s to 70 s are left out, and the first 21 of the pause are late.
-	if expected := 779.0 / 800; report.TimelyFraction != expected || len(report.Seconds) != 100 || report.Seconds[10].TimelyCount != 0 {
+	expected := 779.0 / 800
+	if report.TimelyFraction != expected || len(report.Seconds) != 100 || report.Seconds[10].TimelyCount != 0 {
 		t.Errorf("timely fraction is %v with seconds %v, expected %v", report.TimelyFraction, report.Seconds, expected)
 	}
 	for _, text := range []string{"pause", "=10s", "pause=20s-10s", "pause=10", "pause=soon"} {
-		if _, err := MergeRecords([]string{path}, Window{}, text); err == nil || !strings.Contains(err.Error(), "NAME=START") {
+		_, err := MergeRecords([]string{path}, Window{}, text)
+		if err == nil || !strings.Contains(err.Error(), "NAME=START") {
 			t.Errorf("error for %q is %v", text, err)
 		}
 	}
@@ -109,7 +113,8 @@ func TestSplitClientsGiveAllGeneratorsTheSameRate(t *testing.T) {
 	t.Parallel()
 	log, keys := newLogAndKeys(50) // The first client has 26% of the load.
 	healthy := require.Value(scenario.Load(scenario.DefaultName))
-	load := Load{Rate: 400, Duration: 100 * time.Second, Seed: 1, Scenario: healthy, GeneratorCount: 8, SplitsBusyClients: true}
+	load := Load{Rate: 400, Duration: 100 * time.Second, Seed: 1, Scenario: healthy}
+	load.GeneratorCount, load.SplitsBusyClients = 8, true
 	var counts []int
 	totalCount := 0
 	for load.GeneratorIndex = range load.GeneratorCount {

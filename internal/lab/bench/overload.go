@@ -13,9 +13,10 @@ const promptAnswerLatency = 2 * time.Second
 
 // OverloadReport tells how promptly proposals of all kinds were decided or refused because of the load.
 type OverloadReport struct {
-	// PromptPerSecond counts the expected decisions that took at most 2 s, over the time in which proposals were scheduled.
+	// PromptPerSecond counts the expected decisions that took at most 2 s, over the length of the load.
 	PromptPerSecond float64 `json:"prompt_per_second"`
-	// RefusedCount counts the proposals that got a retryable refusal. The client repeats them, so some are decided later.
+	// RefusedCount counts the proposals that got a retryable refusal.
+	// The client repeats them, so some are decided later.
 	RefusedCount int `json:"refused_count"`
 	// These are the times from the scheduled send to the first refusal.
 	RefusalP50Ms float64 `json:"refusal_p50_ms"`

@@ -34,7 +34,9 @@ type readLoad struct {
 // listOwnReaders returns this generator's share of the indexes below count. A controller has none.
 func (l Load) listOwnReaders(count int) (indexes []int) {
 	firstGenerator := 0
-	if l.HasController {
+	if l.ReadingGeneratorCount > 0 {
+		firstGenerator = l.GeneratorCount - l.ReadingGeneratorCount
+	} else if l.HasController {
 		firstGenerator = 1
 	}
 	for index := range count {
@@ -45,10 +47,23 @@ func (l Load) listOwnReaders(count int) (indexes []int) {
 	return indexes
 }
 
+func (l Load) isReadingGenerator() bool {
+	return l.ReadingGeneratorCount > 0 && l.GeneratorIndex >= l.GeneratorCount-l.ReadingGeneratorCount
+}
+
 // start runs this generator's followers and readers, each with its own client. The returned function stops them.
 func (l *readLoad) start(ctx context.Context, options Options) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
+	if options.isReadingGenerator() { // It has no decisions of its own that show the size of the log.
+		group.Go(func() {
+			for clock.Sleep(ctx, randomReadInterval) {
+				if logSize, err := options.Client.GetLogSize(ctx); err == nil {
+					l.logSize.Store(logSize)
+				}
+			}
+		})
+	}
 	for _, index := range options.listOwnReaders(options.FollowerCount + options.ReaderCount) {
 		identity := options.Keys.Clients[index%len(options.Keys.Clients)]
 		group.Go(func() {

@@ -10,6 +10,7 @@ func TestGeneratorsDivideTheReaders(t *testing.T) {
 		"[[0 1 2 3 4]]":            {},
 		"[[0 3] [1 4] [2]]":        {GeneratorCount: 3},
 		"[[] [0 2 4] [1 3]]":       {GeneratorCount: 3, HasController: true},
+		"[[] [] [0 2 4] [1 3]]":    {GeneratorCount: 4, ReadingGeneratorCount: 2},
 		"[[0] [1] [2] [3] [4] []]": {GeneratorCount: 6},
 	} {
 		var shares [][]int

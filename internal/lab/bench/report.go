@@ -84,8 +84,8 @@ type Report struct {
 	// the decision. With panels it is a lower bound.
 	PlainQuorumHarmful int `json:"plain_quorum_harmful"`
 	UnexpectedOutcomes int `json:"unexpected_outcomes"`
-	// ConflictingDecisions counts the retries that got another entry than the first call, and the answers that contradict
-	// another client's answer for the same index.
+	// ConflictingDecisions counts the retries that got another entry than the first call, and the answers that
+	// contradict another client's answer for the same index.
 	ConflictingDecisions uint64 `json:"conflicting_decisions"`
 	VerificationFailures uint64 `json:"verification_failures"`
 	Retries              uint64 `json:"retries"`
@@ -96,7 +96,7 @@ type Report struct {
 	RandomReads     uint64  `json:"random_reads,omitempty"`
 	ReadP99Ms       float64 `json:"read_p99_ms,omitempty"`
 	ReadErrors      uint64  `json:"read_errors,omitempty"`
-	// FollowerLagP99Ms is the age of an entry's block when a follower has verified it, in the generator with the highest.
+	// FollowerLagP99Ms is the age of an entry's block when a follower has verified it, in the slowest generator.
 	FollowerLagP99Ms float64 `json:"follower_lag_p99_ms,omitempty"`
 
 	// Claims is nil in a run without gates.
@@ -122,8 +122,9 @@ type Report struct {
 	Row     string         `json:"row,omitempty"`
 	Targets []TargetResult `json:"targets,omitempty"`
 
-	// PassesGate is set if nothing harmful committed, 99% of valid proposals committed, and every certificate and read verified
-	// unless the scenario has a lying server. With gates, 99% of the first claims and none of the second must be granted.
+	// PassesGate is set if nothing harmful committed, 99% of valid proposals committed, and every certificate and read
+	// verified unless the scenario has a lying server.
+	// With gates, 99% of the first claims and none of the second must be granted.
 	PassesGate bool `json:"passes_gate"`
 }
 
@@ -186,7 +187,9 @@ func BuildReport(records []*Record, window Window) *Report {
 	report.ConflictingDecisions += countConflictingEntries(records)
 	if busiest := series.filterSamples(func(s sample) bool { return s.IsBusiest }); len(busiest.samples) > 0 {
 		share := float64(len(busiest.samples)) / float64(len(series.samples))
-		report.BusiestClient = ClientReport{share, busiest.getCommittedFraction(), busiest.getP99Ms(), busiest.getOverheadP99Ms()}
+		report.BusiestClient = ClientReport{
+			share, busiest.getCommittedFraction(), busiest.getP99Ms(), busiest.getOverheadP99Ms(),
+		}
 	}
 	latencies := series.listLatencies()
 	report.CommitP50Ms, report.CommitP99Ms, report.CommitP999Ms = getPercentileMs(latencies, 50), getPercentileMs(latencies, 99), getPercentileMs(latencies, 99.9)
@@ -194,13 +197,15 @@ func BuildReport(records []*Record, window Window) *Report {
 	report.Breakdown = series.buildBreakdown()
 	var lastValidScheduled time.Duration
 	if report.ValidCommittedFraction = 1; len(latencies) > 0 {
-		report.ValidCommittedFraction, lastValidScheduled = series.getCommittedFraction(), series.samples[len(latencies)-1].Scheduled
+		report.ValidCommittedFraction = series.getCommittedFraction()
+		lastValidScheduled = series.samples[len(latencies)-1].Scheduled
 	}
 	slices.Sort(commitTimes)
 	report.MaxCommitGapMs = convertToMs(findLongestGap(commitTimes, lastValidScheduled, window))
 	report.checkTargets()
 	report.PassesGate = report.HarmfulCommitted == 0 && report.ConflictingDecisions == 0 && report.Claims.isAcceptable() &&
-		(report.VerificationFailures+report.ReadErrors == 0 || records[0].HasLyingServer) && report.ValidCommittedFraction >= minValidCommittedFraction
+		(report.VerificationFailures+report.ReadErrors == 0 || records[0].HasLyingServer) &&
+		report.ValidCommittedFraction >= minValidCommittedFraction
 	return &report
 }
 

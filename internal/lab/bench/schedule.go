@@ -36,7 +36,8 @@ func scheduleGroups(random *rand.Rand, load Load, clientCount int) iter.Seq[arri
 			end := min(start+time.Second, load.Duration)
 			var groups []arrivalGroup
 			addGroup := func(size int) {
-				groups = append(groups, arrivalGroup{offset: drawOffset(start, end), clientRank: drawClient(), size: size})
+				group := arrivalGroup{offset: drawOffset(start, end), clientRank: drawClient(), size: size}
+				groups = append(groups, group)
 			}
 			for _, f := range load.listFloods() {
 				from, to := max(start, f.From), min(end, f.To)
@@ -66,7 +67,8 @@ func scheduleGroups(random *rand.Rand, load Load, clientCount int) iter.Seq[arri
 	}
 }
 
-// newClientDistribution returns a function that draws the rank of a client. The first has busiestShare, unless that is 0.
+// newClientDistribution returns a function that draws the rank of a client.
+// The first has busiestShare, unless that is 0.
 func newClientDistribution(random *rand.Rand, clientCount int, busiestShare float64) func() int {
 	if busiestShare == 0 || clientCount == 1 {
 		all := rand.NewZipf(random, clientSkew, 1, uint64(clientCount-1))
@@ -81,10 +83,12 @@ func newClientDistribution(random *rand.Rand, clientCount int, busiestShare floa
 	}
 }
 
-// assignGenerators returns a function that selects the generator of a client's next arrivals, such that all generators have about the same rate.
-// If the first floodingCount clients flood, the others get a third of the generators to themselves, so that the lag of the flood is not in their latency.
+// assignGenerators returns a function that selects the generator of a client's next arrivals, such that all generators
+// have about the same rate. If the first floodingCount clients flood, the others get a third of the generators to
+// themselves, so that the lag of the flood is not in their latency.
 func (l Load) assignGenerators(clientCount, floodingCount int) (selectGenerator func(clientRank int) int) {
-	generators, rates := make([][]int, clientCount), make([]float64, max(l.GeneratorCount, 1))
+	generators := make([][]int, clientCount)
+	rates := make([]float64, max(l.GeneratorCount, 1)-l.ReadingGeneratorCount)
 	getRate := func(rank int) float64 { return math.Pow(float64(rank+1), -clientSkew) }
 	firstSender, quietCount, totalRate := 0, 0, 0.0
 	if l.HasController {

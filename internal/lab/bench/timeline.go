@@ -76,9 +76,10 @@ func (l latencySeries) filterSamples(isIncluded func(sample) bool) latencySeries
 }
 
 func (l latencySeries) selectWindow(window Window) latencySeries {
-	l.samples = l.samples[sort.Search(len(l.samples), func(index int) bool { return l.samples[index].Scheduled >= window.From }):]
-	l.samples = l.samples[:sort.Search(len(l.samples), func(index int) bool { return !window.contains(l.samples[index].Scheduled) })]
-	return l
+	samples := l.samples
+	samples = samples[sort.Search(len(samples), func(i int) bool { return samples[i].Scheduled >= window.From }):]
+	samples = samples[:sort.Search(len(samples), func(i int) bool { return !window.contains(samples[i].Scheduled) })]
+	return latencySeries{samples, l.timeout}
 }
 
 func (l latencySeries) selectQuiet() latencySeries {

@@ -36,8 +36,8 @@ func ParseFault(text string, runStart time.Time) (Fault, error) {
 	startTime, startErr := parseTime(start)
 	quorumTime, endErr := parseTime(end)
 	if name == "" || startErr != nil || endErr != nil || startTime.Before(runStart) || quorumTime.Before(startTime) {
-		return Fault{}, fmt.Errorf("fault is %q, expected NAME=START or NAME=START-END with ascending offsets such as 90s, "+
-			"or Unix times from %d on", text, runStart.Unix())
+		return Fault{}, fmt.Errorf("fault is %q, expected NAME=START or NAME=START-END with ascending "+
+			"offsets such as 90s, or Unix times from %d on", text, runStart.Unix())
 	}
 	return Fault{name, startTime, quorumTime}, nil
 }
@@ -45,7 +45,8 @@ func ParseFault(text string, runStart time.Time) (Fault, error) {
 // ListFaults returns the faults that Run has begun after its start, in their order.
 func (r *Runner) ListFaults() []Fault { return r.faults }
 
-// recordFault notes a step that began at appliedAt. A lost quorum counts as absent until endTime, unless a step restores it.
+// recordFault notes a step that began at appliedAt.
+// A lost quorum counts as absent until endTime, unless a step restores it.
 func (r *Runner) recordFault(step Step, appliedAt, endTime time.Time) {
 	if step.At > 0 && slices.Contains(targetedActions, step.Action) {
 		name := string(step.Action)

@@ -24,8 +24,9 @@ func TestRunnerListsFaultsWithTheirTimeWithoutAQuorum(t *testing.T) {
 			actual = append(actual, fmt.Sprintf("%s %.0f %.0f", fault.Name, start.Seconds(), outage.Seconds()))
 		}
 		expected := []string{
-			"kill [leader] 18 0", "pause [leader] 57 0", "power-off [followers:12.5%] 96 0", "erase [followers:3%] 135 0",
-			"equivocating-leader [leader] 174 0", "partition [half] 213 6", "power-off [all] 252 6",
+			"kill [leader] 18 0", "pause [leader] 57 0", "power-off [followers:12.5%] 96 0",
+			"erase [followers:3%] 135 0", "equivocating-leader [leader] 174 0", "partition [half] 213 6",
+			"power-off [all] 252 6",
 		}
 		if !slices.Equal(actual, expected) {
 			t.Errorf("faults are %q, expected %q", actual, expected)

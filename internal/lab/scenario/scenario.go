@@ -115,7 +115,8 @@ func (s *Scenario) validate() error {
 		return fmt.Errorf("load.busiest_client_share is %v, expected 0 to 1", s.Load.BusiestClientShare)
 	}
 	if s.Load.FollowerCount < 0 || s.Load.ReaderCount < 0 {
-		return fmt.Errorf("load.followers is %d and load.readers is %d, expected at least 0", s.Load.FollowerCount, s.Load.ReaderCount)
+		return fmt.Errorf("load.followers is %d and load.readers is %d, expected at least 0",
+			s.Load.FollowerCount, s.Load.ReaderCount)
 	}
 	if dependsOnLeader(s.Load.InjectErrors) {
 		return fmt.Errorf("load.inject_errors contains one of %q or a sample of followers, which is valid only in a step", leaderKeywords)
