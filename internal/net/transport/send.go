@@ -37,6 +37,9 @@ func (t *Transport) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
 }
 
 // Broadcast implements runloop.Network. It encodes the message once, and is safe for concurrent use.
+//
+// The caller starts the writes of a proposal. It does not for a payload part or a certificate, after which the leader's
+// loop has votes to collect or a proposal to build.
 func (t *Transport) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
 	encoded := signing.Marshal(message)
 	f, kind := frame{encoded: encoded, size: len(encoded)}, classifyMessage(message)
@@ -52,7 +55,8 @@ func (t *Transport) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
 	}
 	trafficCounters[kind].addMessages(len(receivers), f.size)
 	flusher := t.flushers[getPriority(lane, kind)]
-	if flusher.scheduleConnections(receivers...); flusher.priority == priorityRound {
+	flusher.scheduleConnections(receivers...)
+	if message.GetConsensus().GetProposal() != nil || message.GetAbbreviatedProposal() != nil {
 		flusher.flushUntilRunning()
 	}
 }

@@ -70,7 +70,7 @@ func TestBallotAndVoteShareOneRecord(t *testing.T) {
 	requireNextMessage(t, readers[0], vote)
 }
 
-func TestBroadcastOfARoundNeedsNoFlusherAndOthersFollowTheOrder(t *testing.T) {
+func TestBroadcastOfAProposalNeedsNoFlusherAndOthersFollowTheOrder(t *testing.T) {
 	t.Parallel()
 	sender, readers := connectWithoutFlushers(t, 3)
 	sender.SetBroadcastOrder([]int{2, 3, 0, 1})
@@ -83,11 +83,13 @@ func TestBroadcastOfARoundNeedsNoFlusherAndOthersFollowTheOrder(t *testing.T) {
 	if !slices.Equal(scheduled, []int{2, 0, 1}) {
 		t.Errorf("the scheduled peers are %v, expected [2 0 1]", scheduled)
 	}
-	sender.Broadcast(runloop.LaneOrdering, buildPart(3, 42_000))
+	abbreviated := &pb.AbbreviatedProposal{Proposal: &pb.BlockProposal{Block: &pb.Block{Payload: make([]byte, 42_000)}}}
+	proposal := &pb.PeerMessage{Body: &pb.PeerMessage_AbbreviatedProposal{AbbreviatedProposal: abbreviated}}
+	sender.Broadcast(runloop.LaneOrdering, proposal)
 	for _, reader := range readers {
 		requireNextMessage(t, reader, buildMessage(1, 10))
 		requireNextMessage(t, reader, buildMessage(2, 10))
-		requireNextMessage(t, reader, buildPart(3, 42_000))
+		requireNextMessage(t, reader, proposal)
 	}
 }
 
@@ -98,7 +100,9 @@ func TestFullSocketBlocksNoCallerAndLosesNoByte(t *testing.T) {
 	require.NoError(t, stalled.socket.Conn.(*net.TCPConn).SetWriteBuffer(64<<10))
 	const partCount, partBytes = 150, 40_000
 	for sequence := range uint32(partCount) {
-		sender.Broadcast(runloop.LaneOrdering, buildPart(sequence, partBytes))
+		for peer := range readers {
+			sender.Send(peer, runloop.LaneOrdering, buildPart(sequence, partBytes))
+		}
 		requireNextMessage(t, readers[1], buildPart(sequence, partBytes))
 	}
 	stalled.queue.mutex.Lock()
@@ -137,9 +141,12 @@ func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 				if index%100 == 0 {
 					size = bufferBytes
 				}
-				if index%3 == 0 {
+				switch index % 3 {
+				case 0:
 					nodes[0].Send(1, runloop.LaneOrdering, buildMessage(uint64(sequence), size))
-				} else {
+				case 1:
+					nodes[0].Send(1, runloop.LaneOrdering, buildPart(uint32(sequence), size))
+				default:
 					nodes[0].Broadcast(runloop.LaneOrdering, buildPart(uint32(sequence), size))
 				}
 			}
