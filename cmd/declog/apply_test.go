@@ -41,7 +41,7 @@ func runApplyScript(t *testing.T, path string, handler http.Handler, commands ma
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	setUpCluster := startErrorFreeCluster(t)
-	testscript.Run(t, testscript.Params{Files: []string{path}, Cmds: commands, RequireExplicitExec: true, Setup: func(env *testscript.Env) error {
+	runScript(t, testscript.Params{Files: []string{path}, Cmds: commands, RequireExplicitExec: true, Setup: func(env *testscript.Env) error {
 		// S3 Control prefixes the endpoint's host with the account, so the mock is also the HTTP proxy.
 		env.Vars = append(env.Vars, "HOME="+env.WorkDir, "PLUGINS="+pluginDirectory, "TF_CLI_ARGS=-no-color", "AWS_ENDPOINT_URL="+server.URL,
 			"HTTP_PROXY="+server.URL, "AWS_EC2_METADATA_DISABLED=true", "AWS_ACCESS_KEY_ID=111122223333", "AWS_SECRET_ACCESS_KEY=example")

@@ -56,7 +56,7 @@ func checkDurable(script *testscript.TestScript, _ bool, arguments []string) {
 
 func TestKeysEpochProofsAndAuditStateAreDurable(t *testing.T) {
 	t.Parallel()
-	testscript.Run(t, testscript.Params{
+	runScript(t, testscript.Params{
 		Files: []string{"testdata/durability.txtar"}, RequireExplicitExec: true, Setup: startErrorFreeCluster(t),
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){"check-durable": checkDurable},
 	})

@@ -14,7 +14,7 @@ import (
 func TestQueriesOfTheManualRunInDuckDB(t *testing.T) {
 	t.Parallel()
 	setUpCluster := startErrorFreeCluster(t)
-	testscript.Run(t, testscript.Params{Files: []string{"testdata/duckdb.txtar"}, Setup: func(env *testscript.Env) error {
+	runScript(t, testscript.Params{Files: []string{"testdata/duckdb.txtar"}, Setup: func(env *testscript.Env) error {
 		env.Setenv("MANUAL", require.Value(filepath.Abs("../../docs/operations/export.md")))
 		return setUpCluster(env)
 	}})

@@ -62,5 +62,5 @@ func TestHostByHostDeployment(t *testing.T) {
 		}
 		return nil
 	}
-	testscript.Run(t, testscript.Params{Files: []string{"testdata/hosts.txtar"}, Cmds: scriptCommands, RequireExplicitExec: true, Setup: writeConfigs})
+	runScript(t, testscript.Params{Files: []string{"testdata/hosts.txtar"}, Cmds: scriptCommands, RequireExplicitExec: true, Setup: writeConfigs})
 }

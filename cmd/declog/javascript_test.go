@@ -13,7 +13,7 @@ import (
 
 func runJavaScriptScript(t *testing.T, path string) {
 	setUpCluster := startErrorFreeCluster(t)
-	testscript.Run(t, testscript.Params{Files: []string{path}, Setup: func(env *testscript.Env) error {
+	runScript(t, testscript.Params{Files: []string{path}, Setup: func(env *testscript.Env) error {
 		env.Setenv("PACKAGE", require.Value(filepath.Abs("../../verifier-js")))
 		return setUpCluster(env)
 	}})

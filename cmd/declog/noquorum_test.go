@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -50,16 +51,19 @@ func TestReadsOfEntriesNeedNoQuorum(t *testing.T) {
 	}
 	cancel()
 	_ = waiting.Wait()
+	// Parallel subtests would wait for all other tests, and the validators' leases would end.
+	var subtests sync.WaitGroup
+	defer subtests.Wait()
 	for command, expected := range map[string]string{
 		"explain 0 --no-evidence --timeout 10s":     "execution: unknown",
 		"escalations list --from 0":                 audit.StaleEndNotice,
 		"log":                                       audit.StaleEndNotice,
 		"recount --count 1 --without attestor:none": "1 committed entries",
 	} {
-		t.Run(command, func(t *testing.T) {
-			t.Parallel()
-			if output, err := runCommand(strings.Fields(command)...); err != nil || !strings.Contains(string(output), expected) {
-				t.Errorf("error is %v and output is %q, expected %q", err, output, expected)
+		subtests.Go(func() {
+			output, err := runCommand(strings.Fields(command)...)
+			if err != nil || !strings.Contains(string(output), expected) {
+				t.Errorf("%s: error is %v and output is %q, expected %q", command, err, output, expected)
 			}
 		})
 	}

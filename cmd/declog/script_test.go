@@ -116,7 +116,7 @@ func TestGovernanceScripts(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			testscript.Run(t, testscript.Params{Files: []string{path}, Cmds: scriptCommands, RequireExplicitExec: true, Setup: startErrorFreeCluster(t)})
+			runScript(t, testscript.Params{Files: []string{path}, Cmds: scriptCommands, RequireExplicitExec: true, Setup: startErrorFreeCluster(t)})
 		})
 	}
 }

@@ -31,7 +31,7 @@ func TestSuccessorLog(t *testing.T) {
 		generated := require.Value(require.Value(deployment.NewGenerator()).Generate(0, workload.Options{Domain: "firewall"}))
 		script.Check(client.WriteProposalFile(script.MkAbs(arguments[1]), client.Request{Change: generated.Change, Bundle: generated.Bundle}))
 	}
-	testscript.Run(t, testscript.Params{
+	runScript(t, testscript.Params{
 		Files: []string{"testdata/successor.txtar"}, RequireExplicitExec: true,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"write-proposal": writeProposal, "expect-exit": scriptCommands["expect-exit"], "replace-text": scriptCommands["replace-text"],
@@ -51,7 +51,7 @@ func TestSuccessorLog(t *testing.T) {
 // TestSuccessorKeepsOrNamesWhatForbids covers the operators, quarantines, restrictions and holds of the old log.
 func TestSuccessorKeepsOrNamesWhatForbids(t *testing.T) {
 	t.Parallel()
-	testscript.Run(t, testscript.Params{Files: []string{"testdata/successor_state.txtar"}, Cmds: scriptCommands, RequireExplicitExec: true, Setup: startErrorFreeCluster(t)})
+	runScript(t, testscript.Params{Files: []string{"testdata/successor_state.txtar"}, Cmds: scriptCommands, RequireExplicitExec: true, Setup: startErrorFreeCluster(t)})
 }
 
 func TestSuccessorAccountsForEachFieldOfTheGovernanceState(t *testing.T) {
