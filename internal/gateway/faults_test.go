@@ -132,7 +132,7 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
 	const instanceCount, callerCount, callsPerCaller, requestsPerCall = 3, 8, 5, 6
-	const maxLastSendCount = 20
+	const maxLastSendCount, shortWaitSeconds, longWaitSeconds = 20, 1.5, 30
 	deployment, cluster := startCluster(t.TempDir(), "../../cmd/declog/testdata/error-free-judges.toml")
 	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
 	f := newFixtureInCluster(t, deployment)
@@ -142,7 +142,7 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 	var instances [instanceCount]atomic.Pointer[instance]
 	var isKilled [instanceCount]*atomic.Bool
 	pauses := newSeededRandom(1)
-	startInstance := func(number int) {
+	startInstance := func(number int, waitSeconds float64) {
 		isDead := &atomic.Bool{}
 		injectFault := func(pb.ClaimKind, bool) error {
 			if pauses.drawBelow(10) == 0 {
@@ -156,12 +156,12 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 		isKilled[number] = isDead
 		instances[number].Store(f.startFaultyInstance(&faultyCluster{evictionCount: &evictionCount, injectFault: injectFault}, func(config *Config) {
 			server := config.HTTP["api"]
-			server.URL, config.WaitSeconds = upstream.url, 1.5
+			server.URL, config.WaitSeconds = upstream.url, waitSeconds
 			config.HTTP["api"] = server
 		}))
 	}
 	for number := range instances {
-		startInstance(number)
+		startInstance(number, shortWaitSeconds)
 	}
 
 	sendCall := func(name string, random *seededRandom) {
@@ -193,7 +193,7 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 		case 0:
 			number := faults.drawBelow(instanceCount)
 			isKilled[number].Store(true)
-			startInstance(number)
+			startInstance(number, shortWaitSeconds)
 		case 1:
 			suspension := f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
 				return state.DraftSuspension("", domains.ToolCall)
@@ -207,7 +207,11 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 			evictionCount.Add(1)
 		}
 	}
-	// On starved CPUs, even a call without faults can be pending in each of its requests.
+	// On starved CPUs, no request gets through its searches and its claim within shortWaitSeconds.
+	for number := range instances {
+		instances[number].Load().stop()
+		startInstance(number, longWaitSeconds)
+	}
 	for lastRandom, sendCount := newSeededRandom(3), 0; sendCount < maxLastSendCount; sendCount++ {
 		sendCall("last", lastRandom)
 		if requestCount, _ := upstream.getRecord("last"); requestCount > 0 {

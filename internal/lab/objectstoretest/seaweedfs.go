@@ -37,6 +37,7 @@ func StartSeaweedFSServer(t testing.TB) (objectstore.S3Config, *minio.Client) {
 	require.NoError(t, os.WriteFile(identitiesPath, []byte(identities), 0o600))
 	require.NoError(t, os.WriteFile(credentialsPath, []byte("[default]\naws_access_key_id = key\naws_secret_access_key = secret\n"), 0o600))
 	arguments := []string{"server", "-dir=" + directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.volumeSizeLimitMB=64", "-volume.max=100",
+		"-volume.minFreeSpace=256MiB", // The default of 1% refuses all writes with gigabytes free.
 		"-master.telemetry=false", "-s3", "-s3.config=" + identitiesPath, fmt.Sprint("-s3.port=", s3Port), "-s3.port.iceberg=0"}
 	for _, name := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc"} {
 		arguments = append(arguments, fmt.Sprintf("-%s=%d", name, require.Value(ports.Reserve(1))))
