@@ -144,7 +144,7 @@ func (s *Service) sendPushes(peer int, outgoing []outgoingPush) {
 				push.ShardProof = nil
 			}
 		}
-		pushBytes := len(push.Attempt) + len(push.ShardData) + len(push.ShardProof) + len(push.Packed)
+		pushBytes := getPushSize(push)
 		if messageBytes += pushBytes; messageBytes > maxMessageDataBytes && len(pushes) > 0 {
 			sendBatch()
 			pushes, messageBytes = pushes[len(pushes):], pushBytes

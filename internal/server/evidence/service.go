@@ -137,6 +137,7 @@ type peerState struct {
 	servedBytes         uint64
 	// pushLateness is the time by which the latest push, which arrived at pushedAt, followed the admission of its attempt.
 	pushLateness, pushedAt time.Duration
+	lanes                  laneChooser
 }
 
 // NewService returns a running Service. It is called on the loop.
@@ -214,10 +215,6 @@ func (s *Service) sweepState() {
 		peer.servedBytes = 0
 	}
 	s.config.Scheduler.RunAfter(sweepInterval, s.sweepState)
-}
-
-func (s *Service) sendMessage(peer int, message *pb.EvidenceMessage) {
-	s.config.Network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Evidence{Evidence: message}})
 }
 
 func (s *Service) validateEncoding(encoding *pb.Encoding) error {
