@@ -218,8 +218,8 @@ func (r *request) sendAttempt() {
 // serveSubmission does what the API does once it has read the body.
 func (p *process) serveSubmission(message *pb.SubmitRequest, waiter ingress.Waiter) {
 	target := p.replica.GetIngress()
-	var ticket *load.Ticket
-	ticket, err := target.AcquireTicket(message.GetSignedProposal().GetProposal().GetClient(), 0, load.NoTimeout, func(err error) {
+	var permit *load.Permit
+	permit, err := target.AcquirePermit(message.GetSignedProposal().GetProposal().GetClient(), 0, load.NoTimeout, func(err error) {
 		if err != nil {
 			waiter.OnDone(0, err)
 			return
@@ -227,12 +227,12 @@ func (p *process) serveSubmission(message *pb.SubmitRequest, waiter ingress.Wait
 		p.chargeWorkers(runloop.LaneBulk, submissionCost)
 		var submission *ingress.Submission
 		p.RunJob(runloop.PoolEvidence, func() { submission, err = target.Prepare(message) }, func() {
-			if ticket.FinishPreparation(); err != nil {
-				ticket.Release()
+			if permit.FinishPreparation(submission.GetEvaluationBytes()); err != nil {
+				permit.Release()
 				waiter.OnDone(0, err)
 				return
 			}
-			submission.Ticket = ticket
+			submission.Permit = permit
 			target.Submit(submission, waiter)
 		})
 	})

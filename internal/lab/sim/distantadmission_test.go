@@ -8,21 +8,13 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// The smallest window carries far less than rate at this distance, so a window that the false reports kept from growing would refuse.
-func TestDistantClusterWithFalseLoadReportsRefusesNothingBeforeOrAfterABurst(t *testing.T) {
+// The smallest window carries far less than rate at this distance, so a window that the false credits kept from growing would refuse.
+func TestDistantClusterWithFalseCreditsRefusesNothingBeforeOrAfterABurst(t *testing.T) {
 	const rate, burstRate = 200, 25_000
 	runOverloadScenario(t, committee{validatorCount: 7, byzantineCount: 1}, nil, func(d *loadDriver) {
 		d.network.baseLatency = 40 * time.Millisecond
 		liar := d.getLeader(d.getTerm() + 3)
-		report := &pb.LoadReport{StorageDelayMs: 1, PinnedKib: math.MaxUint32, JudgeTimeMs: math.MaxUint32, Overloaded: true}
-		for _, n := range d.nodes {
-			n.filterMessages(func(sender int, message *pb.PeerMessage) *pb.PeerMessage {
-				if sender == liar.validator && message.GetLoadReport() != nil {
-					return &pb.PeerMessage{Body: &pb.PeerMessage_LoadReport{LoadReport: report}}
-				}
-				return message
-			})
-		}
+		d.forgeCredits(&pb.Credit{StorageDelayMs: 1, JudgeTimeMs: math.MaxUint32, Overloaded: true}, liar)
 		requireNoRefusal := func() loadResult {
 			result := d.offerLoad(rate, 2*time.Second)
 			if result.refusedCount > 0 {

@@ -5,19 +5,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // A client leaves a silent ingress only after a multiple of the storage delay that another validator hints.
-func TestFalseLoadReportNeitherDelaysHedgesNorStopsAdmission(t *testing.T) {
+func TestFalseCreditNeitherDelaysHedgesNorStopsAdmission(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
-		liar, report := s.getLeader(s.getTerm()+3), &pb.LoadReport{StorageDelayMs: math.MaxUint32, Overloaded: true}
-		liar.isByzantine = true
+		s.forgeCredits(&pb.Credit{StorageDelayMs: math.MaxUint32, Overloaded: true}, s.getLeader(s.getTerm()+3))
 		for range 10 {
-			liar.process.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_LoadReport{LoadReport: report}})
 			s.runFor(500 * time.Millisecond)
 			for _, n := range s.listHonestNodes() {
 				if delayMs := n.process.replica.GetIngress().GetIngressHint().GetStorageDelayMs(); delayMs > 500 {

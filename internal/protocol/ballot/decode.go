@@ -71,6 +71,10 @@ func DecodeServed(signed *pb.SignedBallot, attemptBytes []AttemptBytes) (*pb.Bal
 	}
 	ballot.RationaleBatch, ballot.RationaleAcknowledgements = reader.ReadBytes(16), reader.ReadBytes(17)
 	ballot.RationaleCiphertexts, ballot.RationaleCiphertextsDigest = reader.ReadBytes(18), reader.ReadBytes(19)
+	var err error
+	if ballot.Credit, err = decodeCredit(reader.ReadMessage(23)); err != nil {
+		return nil, nil, fmt.Errorf("decode the ballot's credit: %w", err)
+	}
 	if err := reader.Finish(); err != nil {
 		return nil, nil, fmt.Errorf("decode ballot body: %w", err)
 	}

@@ -14,7 +14,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// prepareSubmission waits until the request's ticket starts, encodes the request and scans it for secrets unless its sender has.
+// prepareSubmission waits until the request's permit starts, encodes the request and scans it for secrets unless its sender has.
 func (s *service) prepareSubmission(ctx context.Context, backend *Backend, request *pb.SubmitRequest) (*ingress.Submission, error) {
 	clientName, bundleBytes := getCaller(ctx).client.Name, int64(proto.Size(request.GetEvidence()))
 	if err := s.config.checkBundleFits(bundleBytes); err != nil {
@@ -32,7 +32,7 @@ func (s *service) prepareSubmission(ctx context.Context, backend *Backend, reque
 		}
 		runShortScan = func() error { return scanErr }
 	}
-	ticket, err := waitForTicket(ctx, backend, bundleBytes)
+	permit, err := waitForPermit(ctx, backend, bundleBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +40,7 @@ func (s *service) prepareSubmission(ctx context.Context, backend *Backend, reque
 	if err == nil && submission.MayBeOrdered() {
 		err = runShortScan()
 	}
-	if ticket.FinishPreparation(); errors.Is(err, secrets.ErrWorkLimit) {
+	if permit.FinishPreparation(submission.GetEvaluationBytes()); errors.Is(err, secrets.ErrWorkLimit) {
 		err = s.scans.runLongScan(ctx, clientName, request)
 	}
 	if errors.Is(err, secrets.ErrSecret) {
@@ -48,17 +48,17 @@ func (s *service) prepareSubmission(ctx context.Context, backend *Backend, reque
 		err = nil
 	}
 	if err != nil {
-		ticket.Release()
+		permit.Release()
 		return nil, err
 	}
-	submission.Ticket = ticket
+	submission.Permit = permit
 	return submission, nil
 }
 
-// waitForTicket returns a ticket that has started.
-func waitForTicket(ctx context.Context, backend *Backend, bundleBytes int64) (*load.Ticket, error) {
+// waitForPermit returns a permit that has started.
+func waitForPermit(ctx context.Context, backend *Backend, bundleBytes int64) (*load.Permit, error) {
 	started := make(chan error, 1)
-	ticket, err := backend.Replica.GetIngress().AcquireTicket(getCaller(ctx).client.Name, bundleBytes, getRemainingTime(ctx), func(err error) { started <- err })
+	permit, err := backend.Replica.GetIngress().AcquirePermit(getCaller(ctx).client.Name, bundleBytes, getRemainingTime(ctx), func(err error) { started <- err })
 	if err != nil {
 		return nil, err
 	}
@@ -70,10 +70,10 @@ func waitForTicket(ctx context.Context, backend *Backend, bundleBytes int64) (*l
 		err = ctx.Err()
 	}
 	if err != nil {
-		ticket.Release()
+		permit.Release()
 		return nil, err
 	}
-	return ticket, nil
+	return permit, nil
 }
 
 // getRemainingTime returns the time until the timeout that the client has sent with its request, or until maxRequestTime.

@@ -68,25 +68,25 @@ func IsDomainWaiting(err error) bool {
 	return errors.Is(err, ledger.ErrLineageUnavailable) || errors.Is(err, ledger.ErrUnresponsive)
 }
 
-// AcquireTicket is load.Controller.AcquireTicket, and precedes Prepare. It is safe for concurrent use.
-func (in *Ingress) AcquireTicket(client string, bundleBytes int64, timeout time.Duration, onStart func(error)) (*load.Ticket, error) {
+// AcquirePermit is load.Controller.AcquirePermit, and precedes Prepare. It is safe for concurrent use.
+func (in *Ingress) AcquirePermit(client string, bundleBytes int64, timeout time.Duration, onStart func(error)) (*load.Permit, error) {
 	if err := in.CheckCapacity(); err != nil { // Otherwise Prepare would take CPU time for a submission that Submit refuses.
 		return nil, err
 	}
-	return in.monitor.controller.AcquireTicket(client, bundleBytes, timeout, onStart)
+	return in.monitor.controller.AcquirePermit(client, bundleBytes, timeout, onStart)
 }
 
 // reserveCapacity charges an admission to the client that signed it.
 func (in *Ingress) reserveCapacity(admitted *admission) error {
 	client := getClient(admitted.attempt)
 	err := cmp.Or(in.checkCapacity(), in.config.BlockSpace.CheckClient(client),
-		in.monitor.diskBacklog.CheckProposal(string(admitted.attempt.GetPolicyDigest()), client, in.config.Store.GetWindowUsage().LimitBytes))
+		in.monitor.pending.diskBacklog.CheckProposal(string(admitted.attempt.GetPolicyDigest()), client, in.config.Store.GetWindowUsage().LimitBytes))
 	switch {
 	case err != nil:
-	case admitted.Ticket == nil:
-		admitted.Ticket, err = in.monitor.controller.AcquirePreparedTicket(client)
-	case admitted.Ticket.Client != client:
-		err = admitted.Ticket.ChangeClient(client)
+	case admitted.Permit == nil:
+		admitted.Permit, err = in.monitor.controller.AcquirePreparedPermit(client)
+	case admitted.Permit.Client != client:
+		err = admitted.Permit.ChangeClient(client)
 	}
 	return err
 }

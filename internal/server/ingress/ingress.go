@@ -13,6 +13,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/internal/server/load"
 	"github.com/pilgrim-cloud/declog/internal/server/trace"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -49,6 +50,7 @@ type Ingress struct {
 
 	resubmitter   resubmitter
 	monitor       *loadMonitor
+	pinnedSizes   *load.PinnedSizes
 	capacityError atomic.Pointer[error]
 	overflowError error
 }
@@ -58,7 +60,7 @@ type Ingress struct {
 // Invariants:
 //
 //  1. Ingress.admissions has at most one admission per idempotency key, and no closed one. Further submissions of the proposal join waiters.
-//  2. Ticket is released once isStored or isClosed is set.
+//  2. Permit is released once isClosed is set.
 //  3. Each waiter gets OnDone at most once, and an index only if a certified checkpoint covers it.
 //  4. Ingress.unsent and Ingress.unstored may still list an admission that has advanced, so their readers check its flags.
 //
@@ -91,6 +93,7 @@ func New(config Config) *Ingress {
 	return &Ingress{
 		config: config, admissions: map[signing.Digest]*admission{}, uncharged: map[signing.Digest]*pb.Attempt{},
 		retrySearchesByClient: map[string]int{}, searchProgress: searchProgress, monitor: newLoadMonitor(config),
+		pinnedSizes: load.NewPinnedSizes(config.Self, len(config.Log.Validators)),
 	}
 }
 
@@ -101,7 +104,7 @@ func (in *Ingress) submit(submission *Submission, waiter Waiter) (cancel func())
 	admitted, evidence := in.admissions[submission.keyID], submission.evidence
 	submission.evidence = nil
 	if admitted != nil {
-		submission.Ticket.Release()
+		submission.Permit.Release()
 	}
 	switch {
 	case admitted == nil:
@@ -127,13 +130,14 @@ func (in *Ingress) admit(admitted *admission) {
 		return
 	}
 	if in.config.Finalized.IsAwaitingFinality(admitted.ProposalID) {
-		admitted.Ticket.Release()
+		admitted.Permit.Release()
 		in.admissions[admitted.keyID], admitted.encoded = admitted, nil
 		return
 	}
 	if in.config.Finalized.IsAvailable(admitted.ProposalID) && in.config.Speculative.IsKnownAuthentic(admitted.ProposalID, admitted.attempt) {
 		// Another ingress has disseminated the evidence, so a retry costs nothing.
 		// A forged attempt would end without an entry, so it is replaced by ordering this one.
+		admitted.Permit.Release()
 		in.admissions[admitted.keyID], admitted.encoded = admitted, nil
 		in.markStored(admitted)
 		return
@@ -149,9 +153,8 @@ func (in *Ingress) admit(admitted *admission) {
 	in.admissions[admitted.keyID] = admitted
 	in.unstored = append(in.unstored, admitted)
 	in.unstoredBytes += admitted.attempt.GetEncoding().GetPackedSize()
-	in.monitor.probe.recordActivity()
-	in.config.Trace.RecordStep(trace.TicketWait, admitted.Ticket.GetWaitTime())
-	in.config.RecordStepSince(trace.TicketPreparation, admitted.Ticket.GetStartTime())
+	in.config.Trace.RecordStep(trace.PermitWait, admitted.Permit.GetWaitTime())
+	in.config.RecordStepSince(trace.PermitPreparation, admitted.Permit.GetStartTime())
 	in.unsent = append(in.unsent, admitted)
 	in.pushEvidence(admitted)
 	admitted.encoded = nil
@@ -226,13 +229,14 @@ func (in *Ingress) RequeueLost() {
 }
 
 // HandleFinalized advances the admissions that a finalized block concerns.
-func (in *Ingress) HandleFinalized(result *ledger.Result) {
-	in.monitor.handleFinalized(result)
+func (in *Ingress) HandleFinalized(batch *ledger.Batch, result *ledger.Result) {
+	in.monitor.handleFinalized(batch, result)
 	for _, entry := range result.Entries {
 		switch admitted := in.admissions[entry.KeyID]; {
 		case admitted == nil:
 		case admitted.ProposalID == entry.ProposalID:
 			in.recordStorage(admitted)
+			admitted.Permit.RecordDecision()
 			in.recordDecision(admitted, entry.Entry.GetIndex())
 		default:
 			in.failAdmission(admitted, newKeyConflict(entry.Entry.GetIndex()))
@@ -282,7 +286,7 @@ func (in *Ingress) Reconcile() {
 	}
 	in.updateOverflow()
 	in.UpdateCapacity()
-	in.monitor.updateLimits(in.unstored)
+	in.monitor.updateLimits()
 	in.RequeueLost()
 }
 
@@ -296,12 +300,11 @@ func (in *Ingress) HasProposal(proposalID signing.Digest) bool {
 func (in *Ingress) recordStorage(admitted *admission) {
 	if !admitted.isStored && admitted.attemptID != (signing.Digest{}) {
 		in.config.RecordStepSince(trace.AdmissionToStorage, admitted.startedAt)
-		in.monitor.recordStorage(admitted.startedAt, admitted.Ticket.GetWaitTime())
+		admitted.Permit.RecordStorage()
 	}
 }
 
 func (in *Ingress) markStored(admitted *admission) {
-	admitted.Ticket.Release()
 	admitted.isStored = true
 	for _, waiter := range admitted.waiters {
 		if waiter.OnStored != nil {
@@ -315,7 +318,7 @@ func (in *Ingress) closeAdmission(admitted *admission) {
 		delete(in.admissions, admitted.keyID)
 	}
 	admitted.isClosed = true
-	admitted.Ticket.Release()
+	admitted.Permit.Release()
 }
 
 func (in *Ingress) failAdmission(admitted *admission, err error) {

@@ -182,8 +182,8 @@ func (in *Ingress) Submit(submission *Submission, waiter Waiter) (cancel func())
 	if submission.isComplete() {
 		return in.submit(submission, waiter)
 	}
-	submission.Ticket.Release()
-	submission.Ticket = nil
+	submission.Permit.Release()
+	submission.Permit = nil
 	cancelCurrent := func() { submission.isCanceled = true }
 	in.runRetrySearch(&submission.retrySearch, func(err error) {
 		if errors.Is(err, errDeletedDecision) {

@@ -3,83 +3,58 @@ package ingress
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
-	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
-	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
-
-// minProposalBytes is the memory that a further pending proposal is assumed to take at least.
-const minProposalBytes = 48 << 10
 
 // shardOverheadBytes covers the proof, the root and the index key that are stored with a shard.
 const shardOverheadBytes = 512
 
 const defaultCoreCount = 4
 
-// contentSizeTimeout is the time after an attempt's storage for which the monitor polls the size of its bundle.
-// A validator that is no reader of the bundle never learns it, and holds only a shard.
-const contentSizeTimeout = 2 * time.Second
+// maxBlockGap bounds what the time between two blocks adds to a pause, because a stall of the ordering is no lasting delay.
+const maxBlockGap = 200 * time.Millisecond
 
-type pendingAttempt struct {
-	*pb.Attempt
-	proposalID signing.Digest
-	storedAt   time.Duration
-	// bundleBytes is the packed size, or the uncompressed size if that is known and larger. Readers hold the latter until they vote.
-	bundleBytes int
-	// diskBytes is what the attempt takes of the hot window until it is decided.
-	diskBytes int64
-	// isOwn means that the attempt counts toward this validator's max_pending_per_ingress.
-	isOwn bool
-}
-
-// loadMonitor connects the state machines of package load to the ledger and the peers.
+// loadMonitor connects the state machines of package load to the ledger. Its work follows the blocks, never the backlog.
 type loadMonitor struct {
 	config     Config
 	controller *load.Controller
-	window     *load.Window
-	probe      queueProbe
+	credits    *load.Credits
 	votes      load.VoteWindow
 	backlog    load.EvidenceBacklog
-	reports    *load.Reports
 	steering   *load.Steering
 	hint       atomic.Pointer[pb.IngressHint]
-	// pending holds the available attempts. No faulty ingress can add one without a client's signature and evidence.
-	pending      map[signing.Digest]pendingAttempt
-	pendingBytes int64
-	diskBacklog  load.DiskBacklog
-	sample       load.Sample
-	sampledAt    time.Duration
-	// lastStoredAt is the time at which the cluster last stored an attempt.
-	lastStoredAt time.Duration
-	// unsizedIDs lists the pending attempts whose uncompressed size updateBundleSizes has yet to read.
-	unsizedIDs []signing.Digest
-	// overtakenUntil is the start of the newest submission that was stored.
-	overtakenUntil time.Duration
-	// largeAttemptTimes has the time at which each ingress was last seen with an attempt of a large bundle.
+	pending    pendingAttempts
+	sample     load.Sample
+	sampledAt  time.Duration
+	// storagePause and decisionPause are those of load.Conditions, at the last block.
+	lastBlockAt, storagePause, decisionPause time.Duration
+	roundTrip                                time.Duration
+	// largeAttemptTimes has the time at which each ingress last ordered an attempt of a large bundle.
 	largeAttemptTimes map[int]time.Duration
+	// These are reused for each block.
+	clients    []string
+	voteDelays map[signing.Digest]time.Duration
 }
 
 func newLoadMonitor(config Config) *loadMonitor {
+	validatorCount := len(config.Log.Validators)
 	m := &loadMonitor{
-		config: config, window: load.NewWindow(len(config.Log.Validators)), reports: load.NewReports(config.Self, len(config.Log.Validators)),
-		steering: load.NewSteering(config.Log.Leaders), pending: map[signing.Digest]pendingAttempt{}, sampledAt: config.GetElapsed(),
-		largeAttemptTimes: map[int]time.Duration{},
+		config: config, credits: load.NewCredits(config.Self, validatorCount), steering: load.NewSteering(config.Log.Leaders),
+		pending: pendingAttempts{attempts: map[signing.Digest]pendingAttempt{}}, sampledAt: config.GetElapsed(),
+		largeAttemptTimes: map[int]time.Duration{}, voteDelays: map[signing.Digest]time.Duration{},
+		controller: load.NewController(load.ControllerConfig{
+			MemoryBytes: config.MemoryBytes, CoreCount: cmp.Or(config.CoreCount, defaultCoreCount), ValidatorCount: validatorCount,
+			IsRestart: config.IsRestart, Seed: uint64(config.Self), GetElapsed: config.Scheduler.GetElapsed,
+		}),
 	}
-	m.controller = load.NewController(
-		load.ControllerConfig{Seed: uint64(config.Self), MemoryBytes: config.MemoryBytes, CoreCount: max(cmp.Or(config.CoreCount, defaultCoreCount), 2), GetElapsed: config.Scheduler.GetElapsed},
-		m.window.Update(load.Sample{Interval: time.Millisecond, IsUnavailable: config.IsRestart}), // The replica can become ready before the first sample.
-	)
-	m.probe = queueProbe{scheduler: config.Scheduler, controller: m.controller, getEvidenceQueueTime: config.Evidence.GetQueueTime}
-	m.probe.scheduleProbe(0)
 	m.adoptLedger()
 	return m
 }
@@ -91,98 +66,68 @@ func getClient(attempt *pb.Attempt) string {
 // GetIngressHint returns an immutable hint, or nil. It is safe for concurrent use.
 func (in *Ingress) GetIngressHint() *pb.IngressHint { return in.monitor.hint.Load() }
 
-// HandleLoadReport records the report of a member of the committee.
-func (in *Ingress) HandleLoadReport(peer int, report *pb.LoadReport) {
-	in.monitor.reports.RecordReport(peer, report, in.config.GetElapsed())
-}
-
-func (m *loadMonitor) recordStorage(admittedAt, waitTime time.Duration) {
-	m.sample.StoredCount++
-	m.sample.TotalWaitTime += waitTime
-	m.sample.TotalStorageDelay += m.config.GetElapsed() - admittedAt
-	m.overtakenUntil = max(m.overtakenUntil, admittedAt)
-}
-
-func (m *loadMonitor) handleFinalized(result *ledger.Result) {
+func (m *loadMonitor) handleFinalized(batch *ledger.Batch, result *ledger.Result) {
 	now := m.config.GetElapsed()
-	m.sample.ClusterStoredCount += len(result.Available)
-	if len(result.Available) > 0 {
-		m.lastStoredAt = now
-		m.probe.recordActivity()
-	}
-	voteDelays := map[signing.Digest]time.Duration{}
-	for _, id := range result.Closed {
-		if attempt, isPending := m.pending[id]; isPending {
-			voteDelays[attempt.proposalID] = now - attempt.storedAt
-			m.removePending(id)
+	gap := min(now-m.lastBlockAt, maxBlockGap)
+	m.lastBlockAt, m.storagePause, m.decisionPause = now, m.storagePause+gap, m.decisionPause+gap
+	for _, included := range batch.Ballots {
+		if body := included.Ballot; included.IsValid && body.GetCredit() != nil && int(body.GetValidator()) != m.config.Self {
+			m.credits.RecordBallot(int(body.GetValidator()), body.GetSequence(), body.GetCredit(), now)
 		}
 	}
-	clients := make([]string, 0, len(result.Entries))
-	for _, entry := range result.Entries {
-		decision := entry.Entry.GetDecision()
-		if decision == nil {
-			continue
-		}
-		clients = append(clients, decision.GetSignedProposal().GetProposal().GetClient())
-		m.sample.ClusterPackedBytes += decision.GetEncoding().GetPackedSize()
-		if decision.GetOutcome() != pb.Outcome_OUTCOME_ESCALATED { // An escalation may have waited for a timeout.
-			m.sample.VoteDelays = append(m.sample.VoteDelays, voteDelays[entry.ProposalID])
+	for _, attempt := range batch.Attempts {
+		if attempt.Attempt.GetEncoding().GetPackedSize() >= load.MinLargeBundleBytes && attempt.Ingress < len(m.config.Log.Validators) {
+			m.largeAttemptTimes[attempt.Ingress] = now
 		}
 	}
-	m.controller.RecordDecisions(clients)
+
+	m.clients = m.clients[:0]
+	clear(m.voteDelays)
 	for _, id := range result.Available {
 		if attempt := m.config.Speculative.FindAttempt(id); attempt != nil {
 			m.addPending(attempt)
+			m.clients = append(m.clients, getClient(attempt.Header))
+		}
+		m.sample.ClusterStoredCount, m.storagePause = m.sample.ClusterStoredCount+1, 0
+	}
+	for _, id := range result.Closed {
+		if attempt, wasPending := m.pending.removeAttempt(id); wasPending {
+			m.voteDelays[attempt.proposalID] = now - attempt.storedAt
 		}
 	}
-}
-
-// updateBundleSizes replaces the packed size of each attempt in unsizedIDs whose bundle has been unpacked.
-// Its cost follows the backlog, so it runs with each sample, and not with each block.
-func (m *loadMonitor) updateBundleSizes(now time.Duration, getContentSize func(signing.Digest) (uint64, bool)) {
-	m.unsizedIDs = slices.DeleteFunc(m.unsizedIDs, func(id signing.Digest) bool {
-		attempt, isPending := m.pending[id]
-		if !isPending {
-			return true
+	decidedIndex := len(m.clients)
+	for _, entry := range result.Entries {
+		if decision := entry.Entry.GetDecision(); decision != nil {
+			m.clients = append(m.clients, decision.GetSignedProposal().GetProposal().GetClient())
+			m.sample.ClusterPackedBytes, m.decisionPause = m.sample.ClusterPackedBytes+decision.GetEncoding().GetPackedSize(), 0
+			if decision.GetOutcome() != pb.Outcome_OUTCOME_ESCALATED { // An escalation may have waited for a timeout.
+				m.sample.VoteDelays = append(m.sample.VoteDelays, m.voteDelays[entry.ProposalID])
+			}
 		}
-		size, isHeld := getContentSize(id)
-		if int(size) > attempt.bundleBytes {
-			m.countPending(attempt, -1)
-			attempt.bundleBytes = int(size)
-			m.pending[id] = attempt
-			m.countPending(attempt, 1)
+	}
+	// A proposal that this block has both stored and decided was never pending.
+	storedClients := m.clients[:decidedIndex:decidedIndex]
+	for _, entry := range result.Entries {
+		if _, wasPending := m.voteDelays[entry.ProposalID]; !wasPending && entry.Entry.GetDecision() != nil {
+			storedClients = append(storedClients, entry.Entry.GetDecision().GetSignedProposal().GetProposal().GetClient())
 		}
-		return isHeld || now-attempt.storedAt > contentSizeTimeout
-	})
+	}
+	m.controller.RecordStorage(storedClients)
+	m.controller.RecordBlock(m.pending.takeChanges(), m.clients[decidedIndex:])
 }
 
 func (m *loadMonitor) addPending(attempt *ledger.Attempt) {
-	if m.pending[attempt.ID].Attempt != nil {
+	if _, isPending := m.pending.attempts[attempt.ID]; isPending {
 		return
 	}
 	packedSize := attempt.Header.GetEncoding().GetPackedSize()
 	contentSize, isHeld := m.config.Evidence.GetContentSize(attempt.ID)
-	added := pendingAttempt{
-		Attempt: attempt.Header, proposalID: attempt.ProposalID, storedAt: m.config.GetElapsed(),
-		bundleBytes: int(max(packedSize, contentSize)), isOwn: attempt.GetIngresses().Contains(m.config.Self),
+	m.pending.addAttempt(attempt.ID, pendingAttempt{
+		client: getClient(attempt.Header), domain: string(attempt.Header.GetPolicyDigest()), proposalID: attempt.ProposalID,
+		storedAt: m.config.GetElapsed(), bundleBytes: int64(max(packedSize, contentSize)),
 		diskBytes: int64(packedSize)/int64(m.config.Log.Committee.GetFaultTolerance()+1) + shardOverheadBytes,
-	}
-	m.pending[attempt.ID] = added
-	m.countPending(added, 1)
-	if !isHeld {
-		m.unsizedIDs = append(m.unsizedIDs, attempt.ID)
-	}
-}
-
-func (m *loadMonitor) removePending(id signing.Digest) {
-	m.countPending(m.pending[id], -1)
-	delete(m.pending, id)
-}
-
-func (m *loadMonitor) countPending(attempt pendingAttempt, change int) {
-	m.pendingBytes += int64(change * attempt.bundleBytes)
-	m.diskBacklog.AddBytes(string(attempt.GetPolicyDigest()), getClient(attempt.Attempt), int64(change)*attempt.diskBytes)
-	m.controller.AddPending(getClient(attempt.Attempt), int64(attempt.bundleBytes), attempt.isOwn, change)
+		isOwn:     attempt.GetIngresses().Contains(m.config.Self),
+	}, isHeld)
 }
 
 // adoptLedger is for a ledger that was restored from a snapshot.
@@ -192,116 +137,77 @@ func (m *loadMonitor) adoptLedger() {
 			m.addPending(attempt)
 		}
 	}
-	for id := range m.pending {
+	for id := range m.pending.attempts {
 		if m.config.Speculative.FindAttempt(id) == nil {
-			m.removePending(id)
+			m.pending.removeAttempt(id)
 		}
+	}
+	m.controller.RecordBlock(m.pending.takeChanges(), nil)
+}
+
+// updateLimits ends the current sample.
+func (m *loadMonitor) updateLimits() {
+	now, sample, faultyCount := m.config.GetElapsed(), m.sample, m.config.Log.ByzantineCount
+	sample.Interval, sample.PendingCount = max(now-m.sampledAt, time.Millisecond), len(m.pending.attempts)
+	sample.IsClusterOverloaded, sample.JudgeTime = m.credits.CountOverloaded() > faultyCount, m.credits.GetJudgeTime(faultyCount)
+	m.config.Panels.SetJudgeTime(sample.JudgeTime)
+	if now/time.Second != m.sampledAt/time.Second && m.config.GetRoundTrip != nil {
+		m.updateDistances()
+	}
+	m.sample, m.sampledAt = load.Sample{}, now
+	m.pending.updateSizes(now, m.config.Evidence.GetContentSize)
+	m.controller.RecordBlock(m.pending.takeChanges(), nil)
+
+	credit := &pb.Credit{MaxPending: m.computeCredit(sample.Interval), JudgeTimeMs: uint32(m.config.Voter.GetJudgeTime().Milliseconds())}
+	status := m.controller.Update(m.buildConditions(sample))
+	credit.StorageDelayMs, credit.Overloaded = uint32(status.StorageDelay.Milliseconds()), status.IsOverloaded
+	// A closed cluster has no blocks that would carry the credit which opens it.
+	if isUrgent := m.credits.UpdateOwn(credit, sample.PendingCount, now); isUrgent ||
+		status.NeedsBlocks && now-m.lastBlockAt > maxBlockGap/2 {
+		m.config.Outbox.RequestHeartbeat()
+	}
+	m.updateHint(sample, status.StorageDelay)
+}
+
+func (m *loadMonitor) updateDistances() {
+	roundTrips := make([]time.Duration, len(m.config.Log.Validators))
+	for validator := range roundTrips {
+		roundTrips[validator] = m.config.GetRoundTrip(validator)
+	}
+	m.steering.UpdateDistances(func(validator int) time.Duration { return roundTrips[validator] })
+	slices.Sort(roundTrips)
+	m.roundTrip = roundTrips[m.config.Log.Committee.GetQuorumSize()-1]
+}
+
+func (m *loadMonitor) buildConditions(sample load.Sample) load.Conditions {
+	now, parameters := m.config.GetElapsed(), m.config.Speculative.GetGovernance().Log.Parameters
+	maps.DeleteFunc(m.largeAttemptTimes, func(_ int, seenAt time.Duration) bool { return now-seenAt > load.TransferIdleTimeout })
+	return load.Conditions{
+		MaxPending: min(m.evaluateCredits(), m.votes.Update(sample)), MaxOwn: int(parameters.GetMaxPendingPerIngress()),
+		Transfers: load.TransferLimits{
+			TargetDelay: load.GetTargetTransferDelay(parameters.GetEvidenceTimeoutMs()), IngressCount: len(m.largeAttemptTimes),
+		},
+		IngressCount: len(m.credits.ListStorageDelays()), RoundTrip: m.roundTrip, JudgeTime: sample.JudgeTime,
+		StoragePause: m.storagePause, DecisionPause: m.decisionPause,
+		StorageDelay:        m.credits.GetConfirmedStorageDelay(m.config.Log.ByzantineCount),
+		IsUnavailable:       m.config.CheckReadiness() != nil && m.config.Finalized.GetCheckpoint().GetLogSize() > 0,
+		IsClusterOverloaded: sample.IsClusterOverloaded,
 	}
 }
 
-// updateLimits ends the current sample. unstored lists the admissions that await storage, oldest first.
-func (m *loadMonitor) updateLimits(unstored []*admission) {
-	now, sample, log := m.config.GetElapsed(), m.sample, m.config.Log
-	sample.Interval = max(now-m.sampledAt, time.Millisecond)
-	m.controller.SampleQueue(&sample)
-	sample.ActiveIngressCount, sample.IsClusterOverloaded = len(m.reports.ListStorageDelays()), m.reports.CountOverloaded() > log.ByzantineCount
-	sample.PendingCount, sample.JudgeTime = len(m.pending), m.reports.GetJudgeTime(log.ByzantineCount)
-	m.config.Panels.SetJudgeTime(sample.JudgeTime)
-	sample.IsUnavailable = m.config.CheckReadiness() != nil && m.config.Finalized.GetCheckpoint().GetLogSize() > 0
-	sample.LongestUnstored, sample.OrderingTime = m.findLongestWait(unstored, now), m.config.Finalized.GetOrderingTime()
-	sample.StorageGap = min(sample.LongestUnstored, now-m.lastStoredAt)
-	if now/time.Second != m.sampledAt/time.Second {
-		m.controller.DecayDecisions()
-		if m.config.GetRoundTrip != nil {
-			m.steering.UpdateDistances(m.config.GetRoundTrip)
-		}
-	}
-	m.sample, m.sampledAt = load.Sample{}, now
-
-	m.updateBundleSizes(now, m.config.Evidence.GetContentSize)
-	limits := m.window.Update(sample)
-	delay := limits.Delay
-	report := &pb.LoadReport{
-		MaxPending: m.computeMaxPending(sample.Interval), StorageDelayMs: uint32(delay.Milliseconds()), Overloaded: m.window.IsOverloaded(),
-		JudgeTimeMs: uint32(m.config.Voter.GetJudgeTime().Milliseconds()), PinnedKib: m.getPinnedKib(),
-	}
-	if m.reports.UpdateOwn(report, delay == 0 && sample.PendingCount+sample.ClusterStoredCount == 0, now) {
-		m.config.Network.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_LoadReport{LoadReport: report}})
-	}
-	parameters := m.config.Speculative.GetGovernance().Log.Parameters
-	m.controller.SetLimits(load.Limits{
-		WindowLimits: limits, MaxPending: min(m.evaluateReports(), m.votes.Update(sample)),
-		MaxOwn: int(parameters.GetMaxPendingPerIngress()),
-		Transfers: load.TransferLimits{
-			TargetDelay: load.GetTargetTransferDelay(parameters.GetEvidenceTimeoutMs()), IngressCount: m.countLargeIngresses(sample, now), IsUnavailable: sample.IsUnavailable,
-		},
-	})
-
+func (m *loadMonitor) updateHint(sample load.Sample, storageDelay time.Duration) {
+	log, state := m.config.Log, m.config.Speculative
+	avoided := validatorset.NewRange(len(log.Validators)).Subtract(state.GetResponsive()).
+		Union(m.config.GetUnusablePeers()).Union(m.config.Panels.GetLagging())
 	// The leader's blocks would queue behind the evidence.
-	avoided := validatorset.NewRange(len(log.Validators)).Subtract(m.config.Speculative.GetResponsive()).Union(m.config.GetUnusablePeers()).Union(m.config.Panels.GetLagging())
-	avoided.Add(log.Leaders[m.config.Speculative.GetHeader().GetTerm()%uint64(len(log.Leaders))])
-	hint := &pb.IngressHint{Epoch: log.GetEpoch(), StorageDelayMs: uint32(cmp.Or(delay, m.reports.GetMedianStorageDelay(log.ByzantineCount)).Milliseconds())}
+	avoided.Add(log.Leaders[state.GetHeader().GetTerm()%uint64(len(log.Leaders))])
+	storageDelay = cmp.Or(storageDelay, m.credits.GetMedianStorageDelay(log.ByzantineCount))
+	hint := &pb.IngressHint{Epoch: log.GetEpoch(), StorageDelayMs: uint32(storageDelay.Milliseconds())}
 	// A quarter of the validators absorbs a sudden peak until the hints follow it.
-	minCount := max(len(log.Validators)/4, 3*len(m.pending)/int(log.Parameters.GetMaxPendingPerIngress()))
+	minCount := max(len(log.Validators)/4, 3*sample.PendingCount/int(state.GetGovernance().Log.Parameters.GetMaxPendingPerIngress()))
 	if m.config.CoreCount == 1 { // Few such ingresses would fall behind as readers. See journal/decisions/validator-capacity.md.
 		minCount = max(minCount, 3*len(log.Validators)/4)
 	}
-	hint.Preferred, hint.Spare = m.steering.SelectIngresses(sample, m.reports, avoided, minCount)
+	hint.Preferred, hint.Spare = m.steering.SelectIngresses(sample, m.credits, avoided, minCount)
 	m.hint.Store(hint)
-}
-
-// countLargeIngresses returns the number of ingresses that have had large bundles beside the recent ones of this validator.
-func (m *loadMonitor) countLargeIngresses(sample load.Sample, now time.Duration) int {
-	if sample.HasLargeTicket {
-		for attempt := range m.config.Speculative.ListAttempts() {
-			if attempt.Header.GetEncoding().GetPackedSize() >= load.MinLargeBundleBytes {
-				for ingress := range attempt.GetIngresses().All() {
-					m.largeAttemptTimes[ingress] = now
-				}
-			}
-		}
-	}
-	maps.DeleteFunc(m.largeAttemptTimes, func(_ int, seenAt time.Duration) bool { return now-seenAt > load.TransferIdleTimeout })
-	return len(m.largeAttemptTimes)
-}
-
-// findLongestWait ignores outliers, as after a lost push: submissions that a later one has overtaken, and that have waited
-// far longer than all but outlierCount.
-func (m *loadMonitor) findLongestWait(unstored []*admission, now time.Duration) time.Duration {
-	const outlierCount, outlierFactor = 3, 4
-	for _, admitted := range unstored {
-		if age := now - admitted.startedAt; admitted.startedAt >= m.overtakenUntil || len(unstored) > outlierCount && age <= outlierFactor*(now-unstored[outlierCount].startedAt) {
-			return age
-		}
-	}
-	return 0
-}
-
-// computeMaxPending assumes that this validator judges every further proposal.
-func (m *loadMonitor) computeMaxPending(interval time.Duration) uint32 {
-	pendingCount, freeCount := int64(len(m.pending)), int64(min(m.config.Voter.CountFreeSlots(), m.backlog.CountFreeSlots(m.config.Voter.TakeMissingEvidence(), interval)))
-	if m.config.GetFreeMemoryBytes != nil {
-		freeCount = min(freeCount, m.config.GetFreeMemoryBytes()/max(m.pendingBytes/(pendingCount+1), minProposalBytes))
-	}
-	return uint32(min(max(pendingCount+freeCount, 0), math.MaxInt32))
-}
-
-// evaluateReports returns the number of pending proposals up to which validators with capacity can commit in every domain.
-func (m *loadMonitor) evaluateReports() int {
-	limit, log := math.MaxInt32, m.config.Speculative.GetGovernance().Log
-	excluded := validatorset.NewRange(len(log.Validators)).Subtract(m.config.Speculative.GetResponsive()).Union(m.config.Speculative.GetUnusable()).Union(log.Quarantined)
-	for _, domain := range log.ListDomains() {
-		if domain.Rule == nil && !domain.IsObserved {
-			continue
-		}
-		waivedLineage := m.config.Speculative.GetWaivedLineage(domain)
-		canCommit := func(voters, others validatorset.Set) bool {
-			if domain.IsObserved {
-				return voters.Count() >= log.Committee.GetQuorumSize()
-			}
-			return domain.Rule.EvaluateTally(policy.Tally{Endorsers: voters, Outstanding: others, WaivedLineage: waivedLineage}).Outcome == pb.Outcome_OUTCOME_COMMITTED
-		}
-		limit = min(limit, m.reports.GetMaxPending(log.ByzantineCount, excluded, canCommit))
-	}
-	return limit
 }

@@ -3,6 +3,9 @@ package ingress
 import (
 	"fmt"
 	"math"
+
+	"github.com/pilgrim-cloud/declog/internal/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // One validator must not stop the admission of the others, whose hot windows may be far larger. It stops following the log instead,
@@ -12,10 +15,19 @@ import (
 // CheckOverflow returns an error while the replica must store nothing further.
 func (in *Ingress) CheckOverflow() error { return in.overflowError }
 
+// HandleLoadReport records the report of a member of the committee.
+func (in *Ingress) HandleLoadReport(peer int, report *pb.LoadReport) {
+	in.pinnedSizes.RecordSize(peer, report.GetPinnedKib(), in.config.GetElapsed())
+}
+
 func (in *Ingress) updateOverflow() {
+	if sizeKib := in.getPinnedKib(); in.pinnedSizes.UpdateOwn(sizeKib, in.config.GetElapsed()) {
+		report := &pb.PeerMessage_LoadReport{LoadReport: &pb.LoadReport{PinnedKib: sizeKib}}
+		in.config.Network.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: report})
+	}
 	usage, hadOverflowed := in.config.Store.GetWindowUsage(), in.overflowError != nil
 	in.overflowError = nil
-	if usage.IsFull && usage.UsedBytes > usage.LimitBytes && in.monitor.reports.CountPinnedAbove(usage.GetFullBytes()) >= in.config.Log.Committee.GetQuorumSize() {
+	if usage.IsFull && usage.UsedBytes > usage.LimitBytes && in.pinnedSizes.CountAbove(usage.GetFullBytes()) >= in.config.Log.Committee.GetQuorumSize() {
 		in.overflowError = fmt.Errorf("%w: it has stopped following the log, because the other validators keep more data than its hot_window_bytes of %d", ErrUnavailable, usage.LimitBytes)
 	}
 	// This pause holds even if the others need the validator, because a full disk would outlast the outage. Its own upload ends it, which needs no block.
@@ -29,9 +41,9 @@ func (in *Ingress) updateOverflow() {
 }
 
 // getPinnedKib returns the field of pb.LoadReport.
-func (m *loadMonitor) getPinnedKib() uint32 {
-	usage := m.config.Store.GetWindowUsage()
-	if usage.IsFull || m.config.CheckReadiness() != nil || m.config.Speculative.IsDegraded() {
+func (in *Ingress) getPinnedKib() uint32 {
+	usage := in.config.Store.GetWindowUsage()
+	if usage.IsFull || in.config.CheckReadiness() != nil || in.config.Speculative.IsDegraded() {
 		return 0
 	}
 	return uint32(min(usage.UnsealedBytes>>10, math.MaxUint32))

@@ -30,8 +30,8 @@ func (s *Submission) RefuseUnlessDecided(refusal error) { s.refusal, s.encoded =
 // confirmRefusal follows the search of the archive, and answers with the refusal only if the proposal is neither pending nor decided.
 // An earlier attempt may have passed what this one fails. The lookup follows the check of the ledger, so a decision in between is seen.
 func (in *Ingress) confirmRefusal(submission *Submission, waiter Waiter) (cancel func()) {
-	submission.Ticket.Release()
-	submission.Ticket = nil
+	submission.Permit.Release()
+	submission.Permit = nil
 	if in.config.Finalized.IsPending(submission.ProposalID) || in.HasProposal(submission.ProposalID) {
 		waiter.OnDone(0, fmt.Errorf("%w: an earlier submission of the proposal is pending, so wait for its decision; this one is not admissible: %s",
 			ErrUnavailable, submission.refusal.Error()))

@@ -18,8 +18,8 @@ import (
 // Submission is a validated and encoded proposal.
 type Submission struct {
 	ProposalID signing.Digest
-	// Ticket, if not nil, is a started result of AcquireTicket that Submit takes over.
-	Ticket *load.Ticket
+	// Permit, if not nil, is a started result of AcquirePermit that Submit takes over.
+	Permit *load.Permit
 
 	keyID signing.Digest
 	// isKeyUnchecked means that the store lacked entries of the idempotency window. The attempt is still safe to order:
@@ -35,9 +35,22 @@ type Submission struct {
 	encoded   *evidence.Encoded
 	// domain is that of the change under the configuration of attempt, or nil.
 	domain *genesis.Domain
+	// evaluationBytes is the argument of load.Permit.FinishPreparation.
+	evaluationBytes int64
 	// evidence is that of the request, until Submit.
 	evidence *pb.Evidence
 	salt     []byte
+}
+
+// recordCostBytes is the size of plain evidence that costs validators as much CPU time as one unit of EstimateRecordCount.
+const recordCostBytes = 256
+
+// GetEvaluationBytes returns the argument of load.Permit.FinishPreparation. It may be called on nil.
+func (s *Submission) GetEvaluationBytes() int64 {
+	if s == nil {
+		return 0
+	}
+	return s.evaluationBytes
 }
 
 // Prepare does the blocking part of admission. It changes no state and is safe for concurrent use.
@@ -99,6 +112,7 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 		return nil, err
 	}
 	if submission.refusal == nil {
+		submission.evaluationBytes = estimateEvaluationBytes(domain, request.GetEvidence())
 		submission.attempt.Encoding = submission.encoded.Encoding
 		submission.attempt.ItemFingerprints = bundle.EncodeFingerprints(manifest, change.GetResource())
 	}
@@ -123,6 +137,16 @@ func (in *Ingress) encodeEvidence(log *genesis.Log, domain *genesis.Domain, requ
 		return encoded, err
 	}
 	return nil, fmt.Errorf("%w: %w", errorKind, err)
+}
+
+// estimateEvaluationBytes takes evidence that bundle.Open has accepted.
+func estimateEvaluationBytes(domain *genesis.Domain, evidence *pb.Evidence) int64 {
+	opened := &bundle.Bundle{Manifest: evidence.GetManifest(), Contents: evidence.GetContents()}
+	byteCount := int64(opened.GetSize())
+	if domain != nil {
+		byteCount += recordCostBytes * int64(domain.Policy.EstimateRecordCount(opened))
+	}
+	return byteCount
 }
 
 func hasClientSignature(log *genesis.Log, signed *pb.SignedProposal, message signing.Digest) bool {

@@ -8,14 +8,15 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
 
 const (
 	minRetryDelay, maxRetryDelay = 250 * time.Millisecond, time.Second
-	// A slow probe multiplies cpuLimit by cpuLimitDecrease, and one without any wait adds the fraction cpuLimitIncrease.
-	cpuLimitDecrease, cpuLimitIncrease = 0.7, 0.2
+	// maxQuickJudgeTime bounds the judges' time that permits wait for.
+	maxQuickJudgeTime = 250 * time.Millisecond
 	// ownShareFactor is the multiple of the unused part of MaxOwn that one client may hold. A lone client gets four fifths.
 	ownShareFactor = 4
 	// These are the ratios of the memory budget to this validator's large bundles that await storage, and to the cluster's
@@ -48,94 +49,169 @@ func (e *OverloadError) Error() string {
 
 func (e *OverloadError) Unwrap() error { return ErrOverloaded }
 
-// Limits are the results of the latest measurements.
-type Limits struct {
-	WindowLimits
-	// MaxPending bounds the cluster's proposals that await votes.
+// Conditions describe the cluster at one call of Update.
+type Conditions struct {
+	// MaxPending is the result of the validators' credits: it bounds the cluster's proposals that await votes.
 	MaxPending int
 	// MaxOwn, if not 0, is the ledger's limit on this validator's undecided submissions.
 	MaxOwn    int
 	Transfers TransferLimits
+	// IngressCount is the number of active ingresses.
+	IngressCount int
+	// RoundTrip is the network's round-trip time to the farthest member of the nearest quorum, or 0.
+	RoundTrip time.Duration
+	// JudgeTime is the duration of a call of the slowest judges.
+	JudgeTime time.Duration
+	// These are the times for which the cluster has finalized blocks without storing a proposal, and without deciding one.
+	StoragePause, DecisionPause time.Duration
+	// StorageDelay is that of the other ingresses, or 0.
+	StorageDelay time.Duration
+	// IsUnavailable means that this validator admits nothing, so its clients may be accumulating a backlog.
+	IsUnavailable       bool
+	IsClusterOverloaded bool
+}
+
+// Status is the result of Update.
+type Status struct {
+	// StorageDelay is the time from a submission's arrival to its storage, or 0 if the ingress is idle.
+	StorageDelay time.Duration
+	IsOverloaded bool
+	// NeedsBlocks means that permits wait, and only further blocks can show whether the ordering is the cause.
+	NeedsBlocks bool
 }
 
 // ControllerConfig describes the validator's resources.
 type ControllerConfig struct {
 	// MemoryBytes is the memory budget, or 0 for DefaultMemoryBytes.
-	MemoryBytes int64
-	// CoreCount is the number of submissions that may be prepared at a time. It is at least 2.
-	CoreCount int
+	MemoryBytes               int64
+	CoreCount, ValidatorCount int
+	// IsRestart means that clients may have accumulated a backlog.
+	IsRestart bool
 	// Seed must differ between the validators.
 	Seed uint64
 	// GetElapsed must be safe for concurrent use.
 	GetElapsed func() time.Duration
 }
 
-// Controller admits each submission with one Ticket. Work that the cluster cannot begin yet waits in its queue,
-// where it takes no CPU time, and where the client with the lowest usage goes first. It is safe for concurrent use.
+// Controller admits each submission with one Permit. It refuses what exceeds the validators' credits or a group's rate.
+// Work that the cluster cannot begin yet waits in its queue, where it takes no CPU time, and where the client with the
+// best rank goes first. It is safe for concurrent use, and its work does not grow with the proposals that await votes.
 //
 // Invariants:
 //
-//  1. total is the sum of clients, and waiting holds exactly the tickets in the state ticketWaiting.
-//  2. At most CoreCount tickets are preparing, and at most CoreCount-1 of one client.
-//  3. After startTicketsAndUnlock, no waiting ticket could start. One that AddPending or another change of usage enables starts by the next SetLimits.
-//
-// States:
-//
-//	State          Condition                                         Tickets that may start
-//	open           started tickets < min(MaxStarted, cpuLimit)       those of any client
-//	full           started tickets >= min(MaxStarted, cpuLimit)      those of clients far less active than the waiting ones
-//	probe overdue  probeOverdueAt has passed, started >= MinStarted  as in full
-//
-// computeMaxRequested derives this state anew for each start. Ticket lists the states of one submission.
+//  1. total is the sum of clients, each group the sum of its clients, and load the cost of the permits that have started.
+//  2. waiting holds exactly the permits in the state permitWaiting. started may still hold released ones until Update.
+//  3. At most maxPreparingCount permits are preparing, and one fewer of one client.
+//  4. After startPermitsAndUnlock, no waiting permit could start. One that a change of usage enables starts by the next Update.
 type Controller struct {
-	config ControllerConfig
+	config            ControllerConfig
+	maxPreparingCount int
 
-	mutex   sync.Mutex
-	limits  Limits
-	clients map[string]*clientUsage
-	total   clientUsage
-	// waiting is oldest first.
-	waiting []*Ticket
-	// cpuLimit bounds the started tickets from a slow probe until the queue is empty. From probeOverdueAt, the bound is MinStarted.
-	cpuLimit       float64
-	probeOverdueAt time.Duration
-	// hasRefused is set by a refusal for MaxWaiting.
-	hasRefused bool
-	transfers  transferWindow
+	mutex      sync.Mutex
+	conditions Conditions
+	updatedAt  time.Duration
+
+	clients        map[string]*account
+	groups         []*group
+	groupsByClient map[string]*group
+	total          usage
+
+	// These are oldest first.
+	waiting, started []*Permit
+	// maxWaitingCount bounds the permits that wait ahead of a new one.
+	maxWaitingCount int
+	// overloadTime is what remains of stateTimeout since the queue was last too long.
+	overloadTime time.Duration
+
+	// hasSlowJudges means that the judges' time would hide the cluster's queues in the time until a decision.
+	hasSlowJudges bool
+	window        window
+	load          int
+	// fullAt is the last time at which a permit waited for the window.
+	fullAt    time.Duration
+	storage   storageMonitor
+	transfers transferWindow
 }
 
 // NewController returns a Controller without a limit on pending proposals.
-func NewController(config ControllerConfig, limits WindowLimits) *Controller {
+func NewController(config ControllerConfig) *Controller {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
-	return &Controller{
-		config: config, limits: Limits{WindowLimits: limits, MaxPending: math.MaxInt32}, clients: map[string]*clientUsage{},
-		cpuLimit: math.MaxInt32, probeOverdueAt: math.MaxInt64, transfers: transferWindow{random: rand.New(rand.NewPCG(config.Seed, 0))},
+	c := &Controller{
+		config: config, maxPreparingCount: max(config.CoreCount, 2), clients: map[string]*account{},
+		updatedAt: config.GetElapsed(), fullAt: -1,
+		window:    window{validatorCount: config.ValidatorCount, coreCount: config.CoreCount},
+		transfers: transferWindow{random: rand.New(rand.NewPCG(config.Seed, 0))},
 	}
+	// The replica can become ready before the first update.
+	c.Update(Conditions{MaxPending: math.MaxInt32, IsUnavailable: config.IsRestart})
+	return c
 }
 
-// SetLimits replaces the limits.
-func (c *Controller) SetLimits(limits Limits) {
+// Update must be called a few times per second.
+func (c *Controller) Update(conditions Conditions) Status {
 	c.mutex.Lock()
-	defer c.startTicketsAndUnlock()
-	c.limits = limits
-	c.transfers.applyLimits(limits.Transfers, c.config.GetElapsed())
-}
+	defer c.startPermitsAndUnlock()
+	now := c.config.GetElapsed()
+	interval := max(now-c.updatedAt, time.Millisecond)
+	if now/time.Second != c.updatedAt/time.Second {
+		c.decayUsage(c.window.isLimiting() || conditions.IsClusterOverloaded)
+	}
+	c.conditions, c.updatedAt = conditions, now
+	for _, updated := range c.groups {
+		updated.updateRates(interval)
+	}
+	c.transfers.applyLimits(conditions.IsUnavailable, now)
 
-// RecordQueueTime takes the time that a probe has waited for this validator's CPUs. The next one must be due after interval.
-// It paces a burst long before a Window could react. That wastes no capacity, because only CPUs with a backlog lower the limit.
-func (c *Controller) RecordQueueTime(queueTime, interval time.Duration) {
-	c.mutex.Lock()
-	defer c.startTicketsAndUnlock()
-	c.probeOverdueAt = c.config.GetElapsed() + interval + c.limits.MaxQueueTime
+	longestWait := c.expireWaiting(now)
+	hasQueue := longestWait > interval/2
+	// A window that still doubles may yet catch up.
+	isStanding := longestWait >= overloadWaitTime && c.window.showsQueue() || longestWait >= maxBurstWaitTime/2
+	if c.overloadTime -= interval; conditions.IsUnavailable || isStanding || hasQueue && c.overloadTime+interval > 0 {
+		c.overloadTime = stateTimeout
+	}
+	longestUnstored := c.storage.update(c.started, now, interval)
+	// Full CPUs lengthen the judges' calls too, but no more than the storage.
+	c.hasSlowJudges = conditions.JudgeTime > max(maxQuickJudgeTime, 2*max(c.storage.delay, longestUnstored))
+	sample := windowSample{
+		Conditions: conditions, interval: interval, hasQueue: hasQueue, isOverloaded: c.isOverloaded(),
+		pauseTime: conditions.StoragePause, clusterDelay: conditions.StorageDelay,
+	}
+	if !c.hasSlowJudges { // The votes take about as many rounds as the storage.
+		sample.pauseTime, sample.clusterDelay = conditions.DecisionPause, 2*conditions.StorageDelay
+	}
+	sample.oldestAge = c.expireStarted(now)
+	sample.load, sample.pauseTime = c.load, min(sample.pauseTime, sample.oldestAge)
+	c.window.update(sample)
+
 	switch {
-	case queueTime >= c.limits.MaxQueueTime:
-		c.cpuLimit = max(min(c.cpuLimit, float64(c.total.countStarted()))*cpuLimitDecrease, float64(c.limits.MinStarted))
-	case len(c.waiting) == 0:
-		c.cpuLimit = math.MaxInt32
+	case c.storage.isStalled(min(longestUnstored, sample.oldestAge), c.window.baseDelay):
+		c.maxWaitingCount = 0
+	case c.isOverloaded():
+		c.maxWaitingCount = max(int(c.storage.rate*overloadQueueTime.Seconds()), minWaitingCount)
 	default:
-		c.cpuLimit += c.cpuLimit * cpuLimitIncrease * (1 - float64(queueTime)/float64(c.limits.MaxQueueTime))
-		c.cpuLimit = min(c.cpuLimit, math.MaxInt32)
+		c.maxWaitingCount = maxBurstWaitingCount
 	}
+	return Status{
+		StorageDelay: c.storage.getDelay(longestUnstored), IsOverloaded: c.isOverloaded(),
+		NeedsBlocks: c.window.isLimiting() && sample.oldestAge > minPauseTime,
+	}
+}
+
+// expireStarted releases the stored permits that the window no longer holds, and returns the age of the oldest small one that remains.
+func (c *Controller) expireStarted(now time.Duration) (oldestAge time.Duration) {
+	holdTime := c.window.getHoldTime()
+	c.started = slices.DeleteFunc(c.started, func(permit *Permit) bool {
+		switch age := now - permit.startedAt; {
+		case permit.state == permitStored && c.hasSlowJudges:
+			permit.setState(permitReleased)
+		case permit.state == permitStored && age > holdTime:
+			permit.endAfter(age)
+		case permit.state != permitReleased && permit.largeBytes == 0:
+			oldestAge = max(oldestAge, age)
+		}
+		return permit.state == permitReleased
+	})
+	return oldestAge
 }
 
 func getLargeBytes(bundleBytes int64) int64 {
@@ -149,21 +225,39 @@ func getLargeBytes(bundleBytes int64) int64 {
 func (c *Controller) CheckSubmission(client string, bundleBytes int64, timeout time.Duration) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return cmp.Or(c.checkPending(client, bundleBytes), c.checkQueue(client, c.limits.MaxWaiting), c.checkUploadMemory(bundleBytes), c.checkTimeout(timeout))
+	if err := c.checkAdmission(client, bundleBytes, c.maxWaitingCount, timeout); err != nil {
+		return err
+	}
+	return c.checkUploadMemory(bundleBytes)
 }
 
-// checkTimeout refuses a submission whose caller would probably be gone before the decision, unless the window is nearly empty.
-func (c *Controller) checkTimeout(timeout time.Duration) error {
-	if timeout >= c.limits.MinTimeout || c.total.countStarted() < c.limits.MinStarted {
-		return nil
+func (c *Controller) checkAdmission(client string, bundleBytes int64, maxWaitingCount int, timeout time.Duration) error {
+	own := c.getAccount(client)
+	err := own.group.checkRate()
+	if err == nil {
+		err = c.checkPending(client, bundleBytes)
 	}
-	return &OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf(
-		"the call times out in %v, and a decision needs up to %v", timeout.Round(time.Millisecond), c.limits.MinTimeout.Round(time.Millisecond))}
+	if err == nil {
+		err = cmp.Or(c.checkQueue(client, maxWaitingCount), c.checkTimeout(timeout))
+	}
+	if err != nil {
+		c.recordRefusal(own)
+	}
+	return err
+}
+
+func (c *Controller) recordRefusal(client *account) {
+	if client.refusalCount < 2*maxBacklogCount { // The penalty then ends within seconds of a flood.
+		c.addUsage(client, usage{refusalCount: 1})
+	}
+	if client.group != nil {
+		client.group.newRefusalCount++
+	}
 }
 
 // checkUploadMemory refuses the body of a bundle whose copies would not fit beside those of the large bundles in progress.
 func (c *Controller) checkUploadMemory(bundleBytes int64) error {
-	heldBytes := c.total.ticketBytes + c.total.pendingBytes
+	heldBytes := c.total.permitBytes + c.total.pendingBytes
 	maxBytes := max((c.config.MemoryBytes-uploadMemoryFactor*bundleBytes)/2, 2*c.config.MemoryBytes/unstoredMemoryDivisor)
 	if bundleBytes < MinLargeBundleBytes || heldBytes <= maxBytes {
 		return nil
@@ -172,25 +266,25 @@ func (c *Controller) checkUploadMemory(bundleBytes int64) error {
 		"large bundles of %d bytes are undecided; memory_bytes permits %d beside one of this size", heldBytes, maxBytes)}
 }
 
-// checkPending applies the limits that only decisions lift, for which a ticket would wait too long.
+// checkPending applies the limits that only decisions lift, for which a permit would wait too long.
 // It admits a client below its fair share of MaxPending, and halves that share once MaxPending is exceeded by half.
 func (c *Controller) checkPending(client string, bundleBytes int64) error {
-	own, total, maxPending := c.getUsage(client), &c.total, c.limits.MaxPending
+	own, total, maxPending := c.getAccount(client), &c.total, c.conditions.MaxPending
 	// Other ingresses admit at the same time, and their submissions are counted only once they are stored.
-	if total.pendingCount+minPreferredCount*total.countTickets() >= maxPending {
-		pendingCount := c.sumCapped(own, func(u *clientUsage) int { return u.pendingCount })
+	if total.pendingCount+minPreferredCount*total.countUnstored() >= maxPending {
+		pendingCount := c.sumCapped(own, func(u *usage) int { return u.pendingCount })
 		if total.pendingCount >= maxPending+maxPending/2 && pendingCount >= maxPending/2 ||
-			pendingCount+minPreferredCount*c.sumCapped(own, (*clientUsage).countTickets) >= maxPending {
+			pendingCount+minPreferredCount*c.sumCapped(own, (*usage).countUnstored) >= maxPending {
 			return &OverloadError{RetryAfter: minRetryDelay, Cause: fmt.Sprintf(
 				"the validators that commits need have capacity for %d undecided proposals; there are %d, and %d are of client %q",
-				maxPending, total.pendingCount+total.countTickets(), own.pendingCount+own.countTickets(), client)}
+				maxPending, total.pendingCount+total.countUnstored(), own.pendingCount+own.countUnstored(), client)}
 		}
 	}
 	// The first submission of a client is left to the ledger, whose limit is higher if some are retries.
-	if clientCount, totalCount := own.ownPendingCount+own.countTickets(), total.ownPendingCount+total.countTickets(); c.limits.MaxOwn > 0 && clientCount > 0 &&
-		clientCount >= ownShareFactor*(c.limits.MaxOwn-totalCount) {
+	if clientCount, totalCount := own.ownPendingCount+own.countUnstored(), total.ownPendingCount+total.countUnstored(); c.conditions.MaxOwn > 0 && clientCount > 0 &&
+		clientCount >= ownShareFactor*(c.conditions.MaxOwn-totalCount) {
 		return &OverloadError{RetryAfter: minRetryDelay, Cause: fmt.Sprintf(
-			"max_pending_per_ingress is %d; there are %d undecided proposals, and %d are of client %q", c.limits.MaxOwn, totalCount, clientCount, client)}
+			"max_pending_per_ingress is %d; there are %d undecided proposals, and %d are of client %q", c.conditions.MaxOwn, totalCount, clientCount, client)}
 	}
 	if bundleBytes >= MinLargeBundleBytes && !c.hasPendingMemory(own) {
 		return &OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf(
@@ -201,25 +295,13 @@ func (c *Controller) checkPending(client string, bundleBytes int64) error {
 }
 
 // hasPendingMemory reports whether the client's large bundles that await votes take less memory than remains for such bundles.
-func (c *Controller) hasPendingMemory(usage *clientUsage) bool {
-	return usage.pendingBytes < c.config.MemoryBytes/pendingMemoryDivisor-c.total.pendingBytes
+func (c *Controller) hasPendingMemory(client *account) bool {
+	return client.pendingBytes < c.config.MemoryBytes/pendingMemoryDivisor-c.total.pendingBytes
 }
 
-// checkQueue counts only the waiting tickets of clients whose usage is similar or lower, because a ticket passes all others.
-func (c *Controller) checkQueue(client string, maxCount int) error {
-	if len(c.waiting) < maxCount || c.total.countTickets() < c.limits.MinStarted {
-		return nil
-	}
-	aheadCount, maxUsage := 0, similarUsageFactor*(c.getUsage(client).countRequested()+1)
-	for _, ticket := range c.waiting {
-		if ticket.usage.countServed() <= maxUsage {
-			aheadCount++
-		}
-	}
-	if aheadCount < maxCount {
-		return nil
-	}
-	c.hasRefused = true
-	return &OverloadError{RetryAfter: min(max(c.limits.Delay, minRetryDelay), maxRetryDelay), Cause: fmt.Sprintf(
-		"%d submissions may wait for the cluster; %d are ahead of client %q", c.limits.MaxWaiting, aheadCount, client)}
+func (c *Controller) getMaxStartedBytes() int64 {
+	return min(c.config.MemoryBytes/unstoredMemoryDivisor, maxUnstoredLargeBytes)
 }
+
+// getMaxClientBytes returns one client's share of getMaxStartedBytes. A larger bundle counts as that share, so two of them never start together.
+func (c *Controller) getMaxClientBytes() int64 { return c.getMaxStartedBytes() * 3 / 4 }

@@ -34,17 +34,17 @@ type MissingEvidence struct {
 
 // CountFreeSlots must be called once per interval. The result is negative if the backlog is too long.
 func (b *EvidenceBacklog) CountFreeSlots(missing MissingEvidence, interval time.Duration) int {
-	Sample{Interval: interval}.updateAverage(&b.rate, float64(missing.ArrivedCount)/interval.Seconds(), time.Second)
+	updateAverage(&b.rate, float64(missing.ArrivedCount)/interval.Seconds(), interval, time.Second)
 	if missing.ArrivedCount == 0 {
 		b.baseDelay += interval
 	}
-	b.baseDelay = min(b.baseDelay, missing.MaxAge, maxStorageDelay)
+	b.baseDelay = min(b.baseDelay, missing.MaxAge, maxBaseDelay)
 	maxDelay := b.baseDelay + maxEvidenceQueueTime
 	isBehind := missing.MaxAge > maxDelay/4 && missing.Count > minEvidenceSlots/2
 	// The age of the oldest bundle lags the wait of the newest.
 	isLate := missing.MaxAge > maxDelay || missing.MaxAge > maxDelay-maxEvidenceQueueTime/2 && float64(missing.Count) > b.rate*maxDelay.Seconds()
 	if b.limitTime -= interval; isLate && missing.Count > minEvidenceSlots || b.limitTime > 0 && isBehind {
-		b.limitTime, b.minSlots = overloadTimeout, minEvidenceSlots
+		b.limitTime, b.minSlots = stateTimeout, minEvidenceSlots
 	}
 	if b.limitTime <= 0 {
 		return math.MaxInt32

@@ -68,7 +68,7 @@ type JudgeQueue struct {
 	concealedCount int
 	concurrency    concurrencyLimit
 	callDuration   time.Duration
-	// startTimeSum covers the calls that hold a slot. It may wrap around.
+	// startTimeSum covers the running calls without IsConcealed, which would wait for finality. It may wrap around.
 	startTimeSum time.Duration
 	pausedUntil  time.Duration
 	// saturatedTime is the time from lastStartedAt to the last Tick if all slots were in use then, and otherwise 0.
@@ -91,8 +91,9 @@ func (q *JudgeQueue) setState(call *Call, state callState) {
 	q.counts[state]++
 	if call.IsConcealed {
 		q.concealedCount += countSlots(state) - countSlots(call.state)
+	} else {
+		q.startTimeSum += time.Duration(countSlots(state)-countSlots(call.state)) * call.startedAt
 	}
-	q.startTimeSum += time.Duration(countSlots(state)-countSlots(call.state)) * call.startedAt
 	call.state = state
 }
 
@@ -190,6 +191,7 @@ func (q *JudgeQueue) RevealCall(call *Call, now time.Duration) {
 		return
 	}
 	q.concealedCount -= countSlots(call.state)
+	q.startTimeSum += time.Duration(countSlots(call.state)) * call.startedAt
 	if call.IsConcealed = false; call.state == callConcealed {
 		if q.setState(call, callIdle); !call.hasFailed {
 			q.recordSuccess(call, now)
@@ -239,9 +241,9 @@ func (q *JudgeQueue) CountFreeSlots() int {
 // GetCallDuration returns the moving average of the duration of a successful call, or 0.
 func (q *JudgeQueue) GetCallDuration() time.Duration { return q.callDuration }
 
-// GetJudgeTime returns GetCallDuration or, if that is longer, the mean age of the calls that hold a slot.
+// GetJudgeTime returns GetCallDuration or, if that is longer, the mean age of the running calls that are not concealed.
 // It therefore shows a slow judge before its first answer.
 func (q *JudgeQueue) GetJudgeTime(now time.Duration) time.Duration {
-	count := time.Duration(q.countUsedSlots())
+	count := time.Duration(q.countUsedSlots() - q.concealedCount)
 	return max(q.callDuration, (count*now-q.startTimeSum)/max(count, 1))
 }

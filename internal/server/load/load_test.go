@@ -19,7 +19,7 @@ func TestFewLateBundlesDoNotProlongTheLimitOfABacklog(t *testing.T) {
 	if freeCount >= 0 {
 		t.Errorf("a backlog leaves %d free slots, expected a negative count", freeCount)
 	}
-	for range overloadTimeout / tick {
+	for range stateTimeout / tick {
 		freeCount = backlog.CountFreeSlots(MissingEvidence{Count: 3, MaxAge: 5 * time.Second}, tick)
 	}
 	if freeCount != math.MaxInt32 {
@@ -27,31 +27,57 @@ func TestFewLateBundlesDoNotProlongTheLimitOfABacklog(t *testing.T) {
 	}
 }
 
-func TestLiarsCannotLowerTheLimitAndReportsExpire(t *testing.T) {
-	reports, needsAll := NewReports(0, 6), func(_, others validatorset.Set) bool { return others.IsEmpty() }
+func TestLiarsCannotLowerTheLimitNorReplayACredit(t *testing.T) {
+	credits, needsAll := NewCredits(0, 6), func(_, others validatorset.Set) bool { return others.IsEmpty() }
 	for validator, limit := range []uint32{5000, 0, 0, 100, 200, 5000} {
-		reports.RecordReport(validator, &pb.LoadReport{MaxPending: limit}, 0)
+		credits.RecordBallot(validator, 2, &pb.Credit{MaxPending: limit}, 0)
 	}
-	var waived validatorset.Set
-	waived.Add(3)
-	if limit, waivedLimit := reports.GetMaxPending(2, validatorset.Set{}, needsAll), reports.GetMaxPending(2, waived, needsAll); limit != 100 || waivedLimit != 200 {
+	credits.RecordBallot(3, 1, &pb.Credit{}, 0)
+	limit, waivedLimit := credits.GetMaxPending(2, validatorset.Set{}, needsAll), credits.GetMaxPending(2, validatorset.New(3), needsAll)
+	if limit != 100 || waivedLimit != 200 {
 		t.Errorf("the limit is %d, and %d without validator 3; expected 100 and 200", limit, waivedLimit)
 	}
-	if reports.UpdateOwn(&pb.LoadReport{MaxPending: 4900}, false, minReportInterval) || !reports.UpdateOwn(&pb.LoadReport{MaxPending: 3000}, false, minReportInterval) {
-		t.Error("expected a broadcast for the large change only")
+}
+
+func TestCreditIsSentWhenItChangesAndIsUrgentOnlyNearTheLimit(t *testing.T) {
+	t.Parallel()
+	credits, now := NewCredits(0, 4), time.Duration(0)
+	for index, step := range []struct {
+		maxPending       uint32
+		pendingCount     int
+		delay            time.Duration
+		isSent, isUrgent bool
+	}{
+		{5000, 0, tick, true, false}, {4900, 0, tick, false, false}, {3000, 10, tick, true, false},
+		{3000, 10, creditInterval, true, false}, {20, 20, tick, true, true}, {3000, 20, tick, true, true},
+	} {
+		now += step.delay
+		isUrgent := credits.UpdateOwn(&pb.Credit{MaxPending: step.maxPending}, step.pendingCount, now)
+		if isSent := credits.TakeUnsent(now) != nil; isSent != step.isSent || isUrgent != step.isUrgent {
+			t.Errorf("step %d has isSent = %t and isUrgent = %t, expected %+v", index, isSent, isUrgent, step)
+		}
 	}
-	if reports.UpdateOwn(&pb.LoadReport{}, false, 3*idleReportInterval); reports.GetMaxPending(2, validatorset.Set{}, needsAll) != math.MaxInt32 {
-		t.Error("expired reports still set a limit")
+}
+
+func TestPinnedSizeIsBroadcastWhenItChangesAndExpires(t *testing.T) {
+	t.Parallel()
+	sizes := NewPinnedSizes(0, 4)
+	sizes.RecordSize(1, 5000, 0)
+	if !sizes.UpdateOwn(5000, time.Second) || sizes.UpdateOwn(4900, 2*time.Second) || sizes.CountAbove(1<<20) != 2 {
+		t.Errorf("%d sizes exceed 1 MiB, expected 2 and a broadcast for the large change only", sizes.CountAbove(1<<20))
+	}
+	if sizes.UpdateOwn(0, 3*maxPinnedInterval); sizes.CountAbove(0) != 0 {
+		t.Errorf("%d expired sizes still count, expected 0", sizes.CountAbove(0))
 	}
 }
 
 func TestSteeringFollowsLoadAndHealth(t *testing.T) {
-	steering, reports := NewSteering([]int{7, 6, 5, 4, 3, 2, 1, 0}), NewReports(0, 8)
+	steering, credits := NewSteering([]int{7, 6, 5, 4, 3, 2, 1, 0}), NewCredits(0, 8)
 	requirePreferred := func(rate int, avoided validatorset.Set, expected ...uint32) {
 		t.Helper()
 		var preferred []uint32
 		for range 50 {
-			preferred, _ = steering.SelectIngresses(Sample{Interval: tick, ClusterStoredCount: rate / 5}, reports, avoided, 0)
+			preferred, _ = steering.SelectIngresses(Sample{Interval: tick, ClusterStoredCount: rate / 5}, credits, avoided, 0)
 		}
 		if !slices.Equal(preferred, expected) {
 			t.Errorf("the preferred ingresses are %d, expected %d", preferred, expected)
@@ -61,7 +87,7 @@ func TestSteeringFollowsLoadAndHealth(t *testing.T) {
 	requirePreferred(100, validatorset.NewRange(1), 1, 2, 3)
 	requirePreferred(100, validatorset.NewRange(7), 7, 0, 1)
 	for validator, delayMs := range []uint32{1, 200, 50} {
-		reports.RecordReport(validator, &pb.LoadReport{StorageDelayMs: delayMs}, 0)
+		credits.RecordBallot(validator, 1, &pb.Credit{StorageDelayMs: delayMs}, 0)
 	}
 	requirePreferred(100, validatorset.Set{}, 0, 2, 3)
 }
@@ -156,14 +182,14 @@ func TestFalseStorageDelaysCannotExcludeTheHonestIngresses(t *testing.T) {
 		steering := NewSteering(leaders)
 		var preferred []uint32
 		for range 1000 {
-			reports := NewReports(0, validatorCount)
+			credits := NewCredits(0, validatorCount)
 			for _, active := range preferred[max(len(preferred)-minPreferredCount, 0):] {
-				reports.RecordReport(int(active), &pb.LoadReport{StorageDelayMs: 60}, 0)
+				credits.RecordBallot(int(active), 1, &pb.Credit{StorageDelayMs: 60}, 0)
 			}
 			for liar := range test.liars.All() {
-				reports.RecordReport(liar, &pb.LoadReport{StorageDelayMs: 1}, 0)
+				credits.RecordBallot(liar, 2, &pb.Credit{StorageDelayMs: 1}, 0)
 			}
-			if preferred, _ = steering.SelectIngresses(Sample{Interval: tick}, reports, validatorset.Set{}, preferredCount); slices.Max(preferred) > test.maxIndex {
+			if preferred, _ = steering.SelectIngresses(Sample{Interval: tick}, credits, validatorset.Set{}, preferredCount); slices.Max(preferred) > test.maxIndex {
 				t.Errorf("%s: the preferred ingresses are %d, expected none above %d", name, preferred, test.maxIndex)
 				break
 			}

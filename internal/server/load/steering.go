@@ -60,13 +60,13 @@ func (s *Steering) UpdateDistances(getRoundTrip func(validator int) time.Duratio
 
 // SelectIngresses prefers at least minCount validators, if there are as many, and returns this region's share of them.
 // It takes those in avoided last.
-func (s *Steering) SelectIngresses(sample Sample, reports *Reports, avoided validatorset.Set, minCount int) (preferred, spare []uint32) {
-	sample.updateAverage(&s.rate, float64(sample.ClusterStoredCount)/sample.Interval.Seconds(), time.Second)
-	sample.updateAverage(&s.byteRate, float64(sample.ClusterPackedBytes)/sample.Interval.Seconds(), time.Second)
+func (s *Steering) SelectIngresses(sample Sample, credits *Credits, avoided validatorset.Set, minCount int) (preferred, spare []uint32) {
+	updateAverage(&s.rate, float64(sample.ClusterStoredCount)/sample.Interval.Seconds(), sample.Interval, time.Second)
+	updateAverage(&s.byteRate, float64(sample.ClusterPackedBytes)/sample.Interval.Seconds(), sample.Interval, time.Second)
 	neededCount := max(int(math.Ceil(max(s.rate/ingressRate, s.byteRate/maxIngressByteRate))), minCount, minPreferredCount)
 	s.preferredCount = min(max(s.preferredCount, neededCount), neededCount+neededCount/4, len(s.order)) // With hysteresis.
 
-	avoided = avoided.Union(s.findSlowIngresses(sample, reports))
+	avoided = avoided.Union(s.findSlowIngresses(sample, credits))
 	var usable, others []uint32
 	for _, validator := range s.order {
 		if avoided.Contains(validator) {
@@ -84,7 +84,7 @@ func (s *Steering) SelectIngresses(sample Sample, reports *Reports, avoided vali
 	for _, validator := range usable[:preferredCount] {
 		s.preferred.Add(int(validator))
 	}
-	listedCount, self := min(preferredCount+spareCount, len(usable)), uint32(reports.self)
+	listedCount, self := min(preferredCount+spareCount, len(usable)), uint32(credits.self)
 	if spare = usable[preferredCount:listedCount]; slices.Contains(usable[listedCount:], self) {
 		spare = append(spare, self) // A new client is already connected to this validator.
 	}
@@ -93,15 +93,15 @@ func (s *Steering) SelectIngresses(sample Sample, reports *Reports, avoided vali
 
 // findSlowIngresses adds none during an overload, in which the delays follow the clients.
 // Only the preferred ingresses set the median. Liars can be most of those, so it excludes at most half of the validators.
-func (s *Steering) findSlowIngresses(sample Sample, reports *Reports) (slow validatorset.Set) {
+func (s *Steering) findSlowIngresses(sample Sample, credits *Credits) (slow validatorset.Set) {
 	for _, validator := range s.order {
 		if s.exclusionTimes[validator] -= sample.Interval; s.exclusionTimes[validator] > 0 {
 			slow.Add(validator)
 		}
 	}
-	median := getMedian(reports.listDelaysOf(s.preferred))
+	median := getMedian(credits.listDelaysOf(s.preferred))
 	for _, validator := range s.order {
-		if s.slowTimes[validator] += sample.Interval; sample.IsClusterOverloaded || median == 0 || reports.getStorageDelay(validator) <= median+max(median/2, minExcessDelay) {
+		if s.slowTimes[validator] += sample.Interval; sample.IsClusterOverloaded || median == 0 || credits.getStorageDelay(validator) <= median+max(median/2, minExcessDelay) {
 			s.slowTimes[validator] = 0
 		}
 		if s.slowTimes[validator] >= minSlowTime && slow.Count() < len(s.order)/2 {

@@ -14,7 +14,7 @@ const (
 
 // GetTargetTransferDelay leaves a large bundle the time for a pull, and for its hedge, after a lost push.
 func GetTargetTransferDelay(evidenceTimeoutMs int64) time.Duration {
-	return min(time.Duration(evidenceTimeoutMs)*time.Millisecond/5, maxStorageDelay)
+	return min(time.Duration(evidenceTimeoutMs)*time.Millisecond/5, maxBaseDelay)
 }
 
 // TransferLimits apply to the large bundles of one ingress.
@@ -23,8 +23,6 @@ type TransferLimits struct {
 	TargetDelay time.Duration
 	// IngressCount is the number of ingresses whose large bundles share the links.
 	IngressCount int
-	// IsUnavailable means that the validator admits nothing, so a delay says nothing about the links.
-	IsUnavailable bool
 }
 
 // transferWindow bounds the bytes of an ingress's large bundles that await storage by what the links carry in the target delay.
@@ -39,8 +37,8 @@ type transferWindow struct {
 }
 
 // applyLimits forgets the measurements in an outage, and ignores the bundles that it has delayed.
-func (w *transferWindow) applyLimits(limits TransferLimits, now time.Duration) {
-	if limits.IsUnavailable {
+func (w *transferWindow) applyLimits(isUnavailable bool, now time.Duration) {
+	if isUnavailable {
 		w.sizeBytes, w.pausedUntil, w.decreasedAt = 0, 0, now
 	}
 }
@@ -59,12 +57,12 @@ func (w *transferWindow) recordEnd(limits TransferLimits, bundleBytes, startedBy
 	}
 	size, delay := float64(bundleBytes), now-pushedAt
 	if w.endedAt = now; w.sizeBytes == 0 {
-		w.sizeBytes, w.baseDelay = size, maxStorageDelay
+		w.sizeBytes, w.baseDelay = size, maxBaseDelay
 	}
 	// minBytes lets one bundle travel in the whole cluster, so no window can remove the delay that remains then.
 	minBytes := size / float64(max(limits.IngressCount, 1))
 	if startedBytes == bundleBytes && w.sizeBytes <= minBytes {
-		w.baseDelay = maxStorageDelay
+		w.baseDelay = maxBaseDelay
 	}
 	w.baseDelay = min(w.baseDelay, delay)
 	switch ratio := float64(delay-w.baseDelay) / float64(max(limits.TargetDelay-w.baseDelay, limits.TargetDelay/4)); {

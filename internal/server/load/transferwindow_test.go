@@ -12,7 +12,7 @@ import (
 )
 
 type transfer struct {
-	ticket         *Ticket
+	permit         *Permit
 	remainingBytes float64
 }
 
@@ -23,22 +23,24 @@ func floodSharedLink(ingressCount int, bytesPerSecond float64, warmUp time.Durat
 	var now time.Duration
 	var transfers []*transfer
 	var controllers []*Controller
-	var started []**Ticket
-	limits := Limits{WindowLimits: WindowLimits{MinStarted: 64, MaxStarted: 64, MaxWaiting: 64}, MaxPending: 1 << 20, Transfers: TransferLimits{TargetDelay: GetTargetTransferDelay(10_000), IngressCount: ingressCount}}
+	var started []**Permit
+	conditions := Conditions{
+		MaxPending: 1 << 20, Transfers: TransferLimits{TargetDelay: GetTargetTransferDelay(10_000), IngressCount: ingressCount},
+	}
 	for seed := range uint64(ingressCount) {
-		controllers = append(controllers, NewController(ControllerConfig{Seed: seed, CoreCount: 64, GetElapsed: func() time.Duration { return now }}, limits.WindowLimits))
+		controllers = append(controllers, NewController(ControllerConfig{Seed: seed, CoreCount: 64, ValidatorCount: 64, GetElapsed: func() time.Duration { return now }}))
 	}
 	for ; now < duration; now += step {
 		for index, c := range controllers {
-			if c.SetLimits(limits); len(c.waiting) == 0 && now >= time.Duration(index)*step {
-				ticket := new(*Ticket)
-				*ticket = require.Value(c.AcquireTicket(strconv.Itoa(int(now/step%4)), bundleBytes, NoTimeout, func(error) { started = append(started, ticket) }))
+			if c.Update(conditions); len(c.waiting) == 0 && now >= time.Duration(index)*step {
+				permit := new(*Permit)
+				*permit = require.Value(c.AcquirePermit(strconv.Itoa(int(now/step%4)), bundleBytes, NoTimeout, func(error) { started = append(started, permit) }))
 			}
 		}
 		for len(started) > 0 {
-			ticket := *started[0]
-			started, transfers = started[1:], append(transfers, &transfer{ticket, bundleBytes})
-			ticket.FinishPreparation()
+			permit := *started[0]
+			started, transfers = started[1:], append(transfers, &transfer{permit, bundleBytes})
+			permit.FinishPreparation(0)
 		}
 		share := bytesPerSecond * step.Seconds() / float64(len(transfers))
 		if now >= warmUp && len(transfers) > 0 {
@@ -48,8 +50,8 @@ func floodSharedLink(ingressCount int, bytesPerSecond float64, warmUp time.Durat
 			if t.remainingBytes -= share; t.remainingBytes > 0 {
 				return false
 			}
-			if t.ticket.Release(); now >= warmUp {
-				maxDelay = max(maxDelay, now-t.ticket.startedAt)
+			if t.permit.Release(); now >= warmUp {
+				maxDelay = max(maxDelay, now-t.permit.startedAt)
 			}
 			return true
 		})
@@ -68,44 +70,40 @@ func TestIngressesPaceLargeBundlesToTheirSharedLink(t *testing.T) {
 }
 
 // storeBundles lets all started bundles end after delay, and returns how many of them there were.
-func (h *controllerHarness) storeBundles(delay time.Duration, duringDelay Limits) (count int) {
-	limits := h.limits
-	started := slices.DeleteFunc(slices.Clone(h.tickets), func(ticket *Ticket) bool {
-		ticket.FinishPreparation()
-		return ticket.state != ticketUnstored
+func (h *controllerHarness) storeBundles(delay time.Duration, isUnavailable bool) (count int) {
+	started := slices.DeleteFunc(slices.Clone(h.permits), func(permit *Permit) bool {
+		permit.FinishPreparation(0)
+		return permit.state != permitUnstored
 	})
 	h.now += delay
-	h.SetLimits(duringDelay)
-	h.SetLimits(limits)
-	for _, ticket := range started {
-		ticket.Release()
+	h.transfers.applyLimits(isUnavailable, h.now)
+	for _, permit := range started {
+		permit.Release()
 	}
 	return len(started)
 }
 
 func TestNeitherDistanceNorAnOutageIsTakenForAFullLink(t *testing.T) {
-	h := newControllerHarness(t, 64, 64, 64)
-	h.limits.Transfers = TransferLimits{TargetDelay: GetTargetTransferDelay(10_000), IngressCount: 16}
-	h.offerTickets("client", 40, MinLargeBundleBytes)
+	h := newControllerHarness(t, 64, 512, 64)
+	h.conditions.Transfers = TransferLimits{TargetDelay: GetTargetTransferDelay(10_000), IngressCount: 16}
+	h.offerPermits("client", 40, MinLargeBundleBytes)
 	var counts []int
 	for range 3 {
-		counts = append(counts, h.storeBundles(2200*time.Millisecond, h.limits))
+		counts = append(counts, h.storeBundles(2200*time.Millisecond, false))
 	}
-	outage := h.limits
-	outage.Transfers.IsUnavailable = true
-	counts = append(counts, h.storeBundles(9*time.Second, outage), h.storeBundles(time.Millisecond, h.limits))
+	counts = append(counts, h.storeBundles(9*time.Second, true), h.storeBundles(time.Millisecond, false))
 	if counts[2] < 4 || counts[4] == 0 {
 		t.Errorf("the rounds stored %d bundles, expected growth in the first three, and no pause after the fourth", counts)
 	}
 }
 
 func TestDelayThatBeginsAfterAPromptBundleIsNotTakenForAFullLink(t *testing.T) {
-	h := newControllerHarness(t, 64, 64, 64)
-	h.limits.Transfers = TransferLimits{TargetDelay: GetTargetTransferDelay(10_000), IngressCount: 1}
-	h.offerTickets("client", 40, MinLargeBundleBytes)
-	counts := []int{h.storeBundles(50*time.Millisecond, h.limits)}
+	h := newControllerHarness(t, 64, 512, 64)
+	h.conditions.Transfers = TransferLimits{TargetDelay: GetTargetTransferDelay(10_000), IngressCount: 1}
+	h.offerPermits("client", 40, MinLargeBundleBytes)
+	counts := []int{h.storeBundles(50*time.Millisecond, false)}
 	for range 7 {
-		counts = append(counts, h.storeBundles(2600*time.Millisecond, h.limits))
+		counts = append(counts, h.storeBundles(2600*time.Millisecond, false))
 	}
 	if slices.Max(counts[2:]) < 4 {
 		t.Errorf("the rounds stored %d bundles, expected growth after the first decrease", counts)

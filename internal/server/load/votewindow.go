@@ -16,7 +16,7 @@ const (
 )
 
 // VoteWindow bounds the cluster's proposals that await votes by observed decisions alone. It covers the overloads that
-// reports do not show: liars claim capacity and then do not vote, or validators are too far behind to see their backlog.
+// credits do not show: liars claim capacity and then do not vote, or validators are too far behind to see their backlog.
 type VoteWindow struct {
 	// These are decisions per second.
 	rate, lateRate float64
@@ -38,8 +38,8 @@ func (w *VoteWindow) Update(sample Sample) int {
 			lateCount++
 		}
 	}
-	sample.updateAverage(&w.rate, float64(len(sample.VoteDelays))/sample.Interval.Seconds(), maxDelay/2)
-	sample.updateAverage(&w.lateRate, float64(lateCount)/sample.Interval.Seconds(), maxDelay/2)
+	updateAverage(&w.rate, float64(len(sample.VoteDelays))/sample.Interval.Seconds(), sample.Interval, maxDelay/2)
+	updateAverage(&w.lateRate, float64(lateCount)/sample.Interval.Seconds(), sample.Interval, maxDelay/2)
 	size := max(int(w.rate*maxDelay.Seconds()), minPendingLimit)
 	isLate := w.lateRate*maxDelay.Seconds() >= minLateCount && w.lateRate >= minLateFraction*w.rate
 	if w.isLimited = isLate || w.isLimited && sample.PendingCount >= size/2 && w.timelyTime < 2*maxDelay; w.isLimited {

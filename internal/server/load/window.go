@@ -3,198 +3,205 @@ package load
 import "time"
 
 const (
-	// For lowRateTimeout after the proposal of a low-rate client, an overloaded ingress gives up some throughput for shorter queues.
-	lowRateTimeout = 10 * time.Second
-	// See getMinSize.
-	minStartedPerValidator, maxStartedPerValidator = 4, 12
-	// maxStorageDelay is the longest constant delay at which the rate is kept.
-	maxStorageDelay = 2500 * time.Millisecond
-	// maxUnconfirmedBaseDelay is the base delay that postpones refusals although no stored submission has shown it.
-	maxUnconfirmedBaseDelay = 500 * time.Millisecond
+	// maxQueueDelay is the part of a permit's duration that the cluster's queues may cause.
+	maxQueueDelay = 800 * time.Millisecond
+	// maxBaseDelay is the longest constant delay at which the rate is kept.
+	maxBaseDelay = 2500 * time.Millisecond
+	// A delay shows no queue up to one and a half times the usual one, plus delayJitter.
+	delayJitter = 20 * time.Millisecond
+	// Shorter pauses than minPauseTime occur between the batches of a busy cluster.
+	minPauseTime = 300 * time.Millisecond
+	// maxUsualFactor bounds the ratio of the usual delay to the base delay, because a gradual overload raises the former.
+	maxUsualFactor = 3
 
-	// The active ingresses share clusterBurstSize, but each gets minBurstSize.
-	clusterBurstSize, minBurstSize = 320, 64
-	// rateHeadroom lets clients shift load between ingresses.
-	rateHeadroom  = 3.5
-	minWindowSize = 2
-	// The queue holds maxBurstWaitingCount tickets. In an overload it holds what the ingress stores in maxWaitTime.
-	maxBurstWaitingCount, minWaitingCount = 512, 8
-	maxWaitTime                           = time.Second
-	// overloadTimeout is the time without a queue after which an overload has ended.
-	overloadTimeout = 2 * time.Second
-	// Per storage delay, an overloaded window changes by at most the fraction maxSizeChange. sizeIncrement equalizes the ingresses' windows.
-	maxSizeChange, sizeIncrement = 0.5, 0.25
-	accelerationDivisor          = 16
+	// The active ingresses share clusterBurstPerCore permits for each core of one validator, but each gets minBurstPerCore.
+	clusterBurstPerCore, minBurstPerCore, minBurstIngressCount = 80, 8, 4
+	// Each burstRoundTrip between the validators adds as many, up to the multiple maxDistanceFactor.
+	burstRoundTrip, maxDistanceFactor = 25 * time.Millisecond, 4
+	// loadHeadroom is the multiple of its usual load that an open window admits beside a burst.
+	loadHeadroom = 2
+	// See getMinSize.
+	minSizePerCore, maxSizePerCore, maxSizePerValidator, minWindowSize, maxMinSize = 6, 12, 24, 2, 64
+
+	// These bound the changes of the size per unit of a permit's cost, and so per delay the fractions of the size.
+	minIncrease, slowIncrease, minDecrease, maxDecrease = 0.03, 0.15, 0.05, 0.75
+	// sizeIncrement is added once per delay, which equalizes the windows of the ingresses.
+	sizeIncrement = 0.25
+	// stateTimeout is the time for which a state outlasts its cause.
+	stateTimeout = 2 * time.Second
+	// A limiting window halves to measure a base delay above minProbedDelay again, after probeDelayCount delays.
+	minProbedDelay, probeDelayCount = 400 * time.Millisecond, 8
 )
 
-// WindowLimits are the results of a Window.
-type WindowLimits struct {
-	// MaxStarted bounds the tickets that have started. Up to MinStarted start even if the validator's CPUs are saturated.
-	MinStarted, MaxStarted int
-	// MaxWaiting bounds the tickets that wait ahead of a new one.
-	MaxWaiting int
-	// MaxQueueTime is the wait for the CPUs from which a probe counts as slow.
-	MaxQueueTime time.Duration
-	// MinTimeout is the time that a caller must have left for its ticket to start. It is 0 without an overload.
-	MinTimeout time.Duration
-	// Delay is the time from a submission's arrival to its storage, or 0 if the ingress is idle.
-	Delay time.Duration
+// windowSample describes the ingress at one update of its window.
+type windowSample struct {
+	Conditions
+	interval time.Duration
+	// load is the cost of the permits in the window. oldestAge leaves out large bundles.
+	load      int
+	oldestAge time.Duration
+	// pauseTime is the part of oldestAge in which the cluster ordered blocks, but no permit of any ingress could end.
+	pauseTime time.Duration
+	// clusterDelay estimates the duration of a permit at the other ingresses, or is 0.
+	clusterDelay           time.Duration
+	hasQueue, isOverloaded bool
 }
 
-// Window bounds one ingress's submissions between their start and their storage.
+// window bounds the cost of one ingress's permits between their start and their decision. It uses only the durations
+// of those permits, which no peer can forge, and which include every queue of the cluster.
 //
-//	State       Size                                            Ends
-//	normal      a burst, and several times the usual number     after maxWaitTime with a queue or without slack, at a refusal, or in an outage
-//	overloaded  adjusted so that the slack stays at 0           after overloadTimeout without any of those
+//	State     Size                                     Ends
+//	open      a burst, and twice the usual load        when a permit waits for it, or the delay exceeds getMaxDelay
+//	limiting  changed by each permit that leaves it    stateTimeout after the last of those causes
 //
-// The slack is the time by which the storage delay may still grow. It excludes the base delay, such as that of distance or of stolen CPU time.
-type Window struct {
-	validatorCount int
-	size           float64
-	// overloadTime is what remains of overloadTimeout, and refusalTime the part of it in which the queue stays short.
-	// A congestion alone does not shorten it, because the next burst would be refused.
-	overloadTime, refusalTime time.Duration
-	// These are the times for which the slack has been negative, or not.
-	congestedTime, uncongestedTime time.Duration
-	// lowRateTime is what remains of lowRateTimeout.
-	lowRateTime time.Duration
-	// These count stored submissions per second.
-	clusterRate, ownRate float64
-	// These are means in seconds: from a ticket's start to its storage, and from its arrival to its start.
-	storageDelay, waitTime float64
-	// baseDelay is the part of the storage delay that no queue explains.
+// A limiting window doubles per delay while that is below getQueueThreshold, grows slowly up to getMaxDelay, and shrinks
+// beyond it. The size follows permits that met the limit, and not a timer, so it cannot grow faster than they show its effect.
+type window struct {
+	validatorCount, coreCount int
+	size, minSize             float64
+	// limitingTime is what remains of stateTimeout.
+	limitingTime time.Duration
+	// isStrict makes getQueueThreshold the longest delay, at the cost of throughput.
+	isStrict bool
+	// hasSteadyClients stops the slow growth, which would trade their latency for the throughput of a burst.
+	hasSteadyClients bool
+
+	// delay is the recent mean duration of a permit, and usualDelay that of an open window.
+	delay, usualDelay time.Duration
+	// baseDelay is the part of the delay that no queue explains. It is 0 until the first permit has left.
 	baseDelay time.Duration
-	// minSizeTime is the time for which the window has had its smallest size.
-	minSizeTime time.Duration
-	// These are the times since the last sample of the rates, and since the last submission.
-	rateAge, idleTime time.Duration
+	// rate is the cost that leaves per second.
+	rate float64
+	// These cover the permits that have left since the last update.
+	delaySum  time.Duration
+	endedCost int
+	// These are the times for which the window has been too slow at its smallest size, and full since the last probe.
+	minSizeTime, fullTime time.Duration
 }
 
-// NewWindow returns the window of an idle cluster.
-func NewWindow(validatorCount int) *Window {
-	return &Window{validatorCount: validatorCount, idleTime: overloadTimeout}
+func (w *window) isLimiting() bool { return w.limitingTime > 0 }
+
+// getQueueThreshold returns the delay from which the cluster probably has a queue.
+func (w *window) getQueueThreshold() time.Duration {
+	return min(max(w.usualDelay, w.baseDelay), maxUsualFactor*w.baseDelay)*3/2 + delayJitter
 }
 
-// IsOverloaded reports the state.
-func (w *Window) IsOverloaded() bool { return w.overloadTime > 0 }
+func (w *window) getMaxDelay() time.Duration {
+	if w.isStrict && w.baseDelay > 0 {
+		return min(w.getQueueThreshold(), w.baseDelay+maxQueueDelay)
+	}
+	return w.baseDelay + maxQueueDelay
+}
 
-// Update must be called a few times per second.
-func (w *Window) Update(sample Sample) WindowLimits {
-	w.updateAverages(sample)
-	delay := max(convertToDuration(w.storageDelay), sample.LongestUnstored)
-	w.updateBaseDelay(sample, delay)
-	slack := w.baseDelay + w.getTargets().excessDelay - sample.LongestUnstored
-	// Slow rounds begin no overload. They do count during one, because a larger window lengthens them.
-	if slack < 0 && (w.IsOverloaded() || sample.LongestUnstored > sample.OrderingTime) {
-		w.congestedTime, w.uncongestedTime = w.congestedTime+sample.Interval, 0
-	} else {
-		w.congestedTime, w.uncongestedTime = 0, w.uncongestedTime+sample.Interval
-	}
+// getHoldTime returns the age at which a stored permit leaves without its decision, which may await an absent lineage.
+func (w *window) getHoldTime() time.Duration { return 2 * (w.baseDelay + maxQueueDelay) }
 
-	ingressCount, wasOverloaded := max(sample.ActiveIngressCount, 1), w.IsOverloaded()
-	hasQueue := sample.LongestWait > sample.Interval/2
-	isRefusing := sample.HasRefused || sample.IsUnavailable || sample.LongestWait >= maxWaitTime
-	if w.refusalTime -= sample.Interval; isRefusing {
-		w.refusalTime = overloadTimeout
+// recordPermit takes a permit that has left the window. wasLimited means that it had waited for the window.
+func (w *window) recordPermit(delay time.Duration, cost int, wasLimited bool) {
+	w.delaySum, w.endedCost = w.delaySum+delay*time.Duration(cost), w.endedCost+cost
+	if w.baseDelay == 0 {
+		w.baseDelay = min(delay, maxBaseDelay)
 	}
-	if w.overloadTime -= sample.Interval; isRefusing || wasOverloaded && hasQueue ||
-		w.congestedTime >= maxWaitTime && sample.StartedCount > w.getMinSize(ingressCount) {
-		w.overloadTime = overloadTimeout
-	}
-	usualRate := max(w.ownRate, w.clusterRate/float64(max(ingressCount, minPreferredCount)))
-	normalSize := float64(max(clusterBurstSize/ingressCount, minBurstSize)) + rateHeadroom*usualRate*(w.baseDelay+sample.Interval/2).Seconds()
+	maxDelay := w.getMaxDelay()
+	var gain float64
 	switch {
-	case !w.IsOverloaded():
-		w.size = normalSize
+	case !w.isLimiting():
+	case delay > maxDelay:
+		gain = -min(max(float64(delay-maxDelay)/float64(delay), minDecrease), maxDecrease)
+	case wasLimited:
+		threshold := min(w.getQueueThreshold(), maxDelay)
+		gain = min(max(3*float64(threshold-delay)/float64(threshold), 0), 1)
+		if !w.hasSteadyClients || gain > 0 {
+			gain = max(gain, slowIncrease*float64(maxDelay-delay)/float64(maxDelay), minIncrease) + sizeIncrement/w.size
+		}
+	}
+	w.size = max(w.size+gain*float64(cost), w.minSize)
+}
+
+// showsQueue reports whether the window has reached the size at which the cluster gets slower.
+func (w *window) showsQueue() bool { return w.delay > w.getQueueThreshold() }
+
+// startLimiting is called while a permit waits for the window.
+func (w *window) startLimiting() { w.limitingTime = stateTimeout }
+
+// update must be called a few times per second.
+func (w *window) update(sample windowSample) {
+	w.minSize = float64(w.getMinSize(sample.IngressCount))
+	isPaused := sample.pauseTime >= minPauseTime
+	if w.endedCost > 0 || sample.load == 0 { // A pause says nothing about the rate.
+		updateAverage(&w.rate, float64(w.endedCost)/sample.interval.Seconds(), sample.interval, max(w.delay, time.Second))
+	}
+	w.updateDelays(sample)
+	w.limitingTime -= sample.interval
+	switch {
 	case sample.IsUnavailable: // Clients are accumulating a backlog.
-		w.size = 0
-	case !wasOverloaded:
-		w.size = float64(sample.StartedCount)
-	default:
-		w.adjustSize(slack, max(delay, sample.Interval), sample.Interval)
+		w.minSize = float64(w.getMinSize(w.validatorCount))
+		w.size, w.limitingTime = w.minSize, stateTimeout
+	case w.delay > w.getMaxDelay() && float64(sample.load) > w.minSize:
+		if !w.isLimiting() { // The unused part of the window would postpone the effect of a decrease.
+			w.size = min(w.size, max(float64(sample.load), w.rate*w.delay.Seconds()))
+		}
+		w.limitingTime = stateTimeout
+	case isPaused && !sample.isOverloaded: // The rate must continue at the longer delay.
+		w.size = max(w.size, w.computeBurstSize(sample)+w.rate*w.baseDelay.Seconds())
+	case !w.isLimiting(): // Neither a burst nor a queue enlarges the window.
+		usualLoad := w.rate * min(w.delay, w.getQueueThreshold()).Seconds()
+		w.size = w.computeBurstSize(sample) + loadHeadroom*usualLoad
 	}
-	limits := WindowLimits{MinStarted: w.getMinSize(ingressCount), MaxWaiting: maxBurstWaitingCount, MaxQueueTime: w.getTargets().queueTime}
-	if sample.IsUnavailable {
-		limits.MinStarted = w.getMinSize(w.validatorCount)
+	if w.fullTime += sample.interval; !sample.hasQueue || w.baseDelay < minProbedDelay {
+		w.fullTime = 0
+	} else if w.fullTime > probeDelayCount*max(w.delay, w.baseDelay) { // A pause may have raised baseDelay, which only a short queue can show.
+		w.size, w.fullTime = w.size/2, 0
 	}
-	w.size = max(min(w.size, normalSize), float64(limits.MinStarted))
-	if limits.MaxStarted = int(w.size); w.refusalTime > 0 {
-		limits.MaxWaiting = max(int(usualRate*maxWaitTime.Seconds()), minWaitingCount)
-	}
-	// The present pause also raises baseDelay, and must not excuse itself for as long again.
-	if sample.LongestUnstored > min(w.baseDelay, max(convertToDuration(w.storageDelay), maxUnconfirmedBaseDelay))+maxStorageDelay { // Further attempts would probably time out.
-		limits.MinStarted, limits.MaxWaiting = minWindowSize, 0
-	}
-	if w.IsOverloaded() { // The votes follow the storage, and the delay varies.
-		limits.MinTimeout = 2 * convertToDuration(w.storageDelay)
-	}
-	if w.idleTime < overloadTimeout {
-		limits.Delay = delay + convertToDuration(w.waitTime)
-	}
-	return limits
+	w.size = max(w.size, w.minSize)
 }
 
-// adjustSize corrects half of the slack per storage delay. An empty queue does not show how much capacity is unused, so the growth accelerates while it lasts.
-func (w *Window) adjustSize(slack, delay, interval time.Duration) {
-	fraction := min(max(float64(slack/2+w.uncongestedTime/accelerationDivisor)/float64(delay), -maxSizeChange), maxSizeChange)
-	w.size += (w.size*fraction + sizeIncrement) * float64(interval) / float64(delay)
+func (w *window) computeBurstSize(sample windowSample) float64 {
+	// A flood can make more ingresses active before any credit shows that.
+	ingressCount := max(sample.IngressCount, min(w.validatorCount, minBurstIngressCount))
+	size := w.coreCount * max(clusterBurstPerCore/ingressCount, minBurstPerCore)
+	return float64(size) * min(1+float64(sample.RoundTrip)/float64(burstRoundTrip), maxDistanceFactor)
 }
 
-// updateBaseDelay raises the estimate only for a cause that no queue has: a pause of all storage, whereas a bottleneck delivers continuously,
-// or a delay that the smallest window has not removed. The latter also ends an overload that a wrong estimate has caused.
-func (w *Window) updateBaseDelay(sample Sample, delay time.Duration) {
-	if w.minSizeTime += sample.Interval; int(w.size) > w.getMinSize(sample.ActiveIngressCount) {
-		w.minSizeTime = 0
-	}
-	if w.minSizeTime > 3*delay {
-		w.baseDelay = convertToDuration(w.storageDelay)
-	}
-	w.baseDelay = min(max(w.baseDelay, 2*sample.StorageGap), delay, maxStorageDelay)
-}
-
-// delayTargets bound the storage delay above the base delay, and the wait for this validator's own CPUs.
-type delayTargets struct{ excessDelay, queueTime time.Duration }
-
-func (w *Window) getTargets() delayTargets {
+// updateDelays raises baseDelay only for a cause that no queue has: a pause of all progress, whereas a bottleneck delivers
+// continuously, or a delay that the smallest window has not removed. The latter also ends the effect of a wrong estimate.
+func (w *window) updateDelays(sample windowSample) {
 	switch {
-	case !w.IsOverloaded(): // The usual pauses of a virtual machine must not delay a burst.
-		return delayTargets{400 * time.Millisecond, 200 * time.Millisecond}
-	case w.lowRateTime > 0: // That client waits in the same queues.
-		return delayTargets{200 * time.Millisecond, 80 * time.Millisecond}
-	default: // The CPUs never idle.
-		return delayTargets{400 * time.Millisecond, 800 * time.Millisecond}
+	case w.endedCost > 0:
+		mean := w.delaySum / time.Duration(w.endedCost)
+		if w.delay == 0 {
+			w.delay, w.usualDelay = mean, mean
+		}
+		updateAverage(&w.delay, mean, sample.interval, 200*time.Millisecond)
+		w.delaySum, w.endedCost = 0, 0
+	case sample.load == 0 && sample.clusterDelay > 0: // A flood must not be the first load that this ingress measures.
+		if w.delay = sample.clusterDelay; w.baseDelay == 0 {
+			w.baseDelay, w.usualDelay = w.delay, w.delay
+		}
+	case sample.load == 0:
+		return
 	}
+	if !w.isLimiting() && !sample.IsClusterOverloaded {
+		updateAverage(&w.usualDelay, w.delay, sample.interval, 4*time.Second)
+	}
+	if w.minSizeTime += sample.interval; w.size >= w.minSize+1 || w.delay <= w.getMaxDelay() {
+		w.minSizeTime = 0
+	} else if w.minSizeTime > max(3*w.delay, time.Second) {
+		w.baseDelay = w.delay
+	}
+	if sample.pauseTime >= minPauseTime {
+		w.baseDelay = max(w.baseDelay, 2*sample.pauseTime)
+	}
+	w.baseDelay = min(w.baseDelay, max(w.delay, sample.oldestAge), maxBaseDelay)
 }
 
 // getMinSize keeps the blocks large enough to amortize a round's fixed CPU time, whatever the speed of the CPUs.
 // That time grows faster with the committee than a proposal's does.
-func (w *Window) getMinSize(ingressCount int) int {
-	clusterSize := w.validatorCount * min(minStartedPerValidator+w.validatorCount/8, maxStartedPerValidator)
-	return max(min(clusterSize/max(ingressCount, minPreferredCount), minBurstSize), minWindowSize)
-}
-
-func (w *Window) updateAverages(sample Sample) {
-	if w.idleTime += sample.Interval; sample.StoredCount > 0 || sample.StartedCount > 0 {
-		w.idleTime = 0
+func (w *window) getMinSize(ingressCount int) int {
+	if w.isStrict {
+		return 1
 	}
-	if w.lowRateTime -= sample.Interval; sample.HasLowRateClient {
-		w.lowRateTime = lowRateTimeout
-	}
-	if count := float64(sample.StoredCount); count > 0 {
-		sample.updateAverage(&w.storageDelay, sample.TotalStorageDelay.Seconds()/count, 200*time.Millisecond)
-		sample.updateAverage(&w.waitTime, sample.TotalWaitTime.Seconds()/count, 200*time.Millisecond)
-	}
-	// A stall says nothing about the rates.
-	if w.rateAge += sample.Interval; sample.ClusterStoredCount == 0 && (sample.StartedCount > 0 || sample.IsUnavailable) {
-		return
-	}
-	// Submissions that were admitted together are stored together, so the average covers several delays.
-	merged, timeConstant := Sample{Interval: w.rateAge}, max(2*convertToDuration(w.storageDelay), time.Second)
-	merged.updateAverage(&w.clusterRate, float64(sample.ClusterStoredCount)/w.rateAge.Seconds(), timeConstant)
-	merged.updateAverage(&w.ownRate, float64(sample.StoredCount)/w.rateAge.Seconds(), timeConstant)
-	w.rateAge = 0
-}
-
-func convertToDuration(seconds float64) time.Duration {
-	return time.Duration(seconds * float64(time.Second))
+	sizePerCore := min(minSizePerCore+w.validatorCount/8, maxSizePerCore)
+	clusterSize := w.validatorCount * min(sizePerCore*w.coreCount, maxSizePerValidator)
+	return max(min(clusterSize/max(ingressCount, minPreferredCount), maxMinSize), minWindowSize)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // fixedFieldBytes bounds the fields that every ballot has, and the announcement of a batch or its few texts.
-const fixedFieldBytes = 256 + max(ballot.MaxRationaleBatchBytes, rationale.MaxSmallCutBytes)
+const fixedFieldBytes = 288 + max(ballot.MaxRationaleBatchBytes, rationale.MaxSmallCutBytes)
 
 // ballotContent implements mempool.Content. It divides a ballot among the parts that have something to order.
 type ballotContent struct {
@@ -40,6 +40,7 @@ func (c *ballotContent) TakeContent(sequence uint64, maxBytes int, allowsAttempt
 	if len(body.SignedAction) > governance.MaxActionBytes { // Any other content could exceed ballot.MaxBytes.
 		return body, nil
 	}
+	body.Credit = c.ingress.TakeCredit()
 	body.Segment = c.archiver.takeUnsent(sequence)
 	body.RationaleAcknowledgements = c.rationales.holder.TakeAcknowledgements(sequence)
 	claims, claimBytes := c.claims.TakeUnsent(sequence)

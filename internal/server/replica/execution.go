@@ -58,7 +58,7 @@ func (r *Replica) finalizeBlock(id signing.Digest, block *pb.Block) {
 	r.rationales.handleFinalized(result)
 	r.voter.HandleFinalized(id, result)
 	r.panels.HandleFinalized(result)
-	r.ingress.HandleFinalized(result)
+	r.ingress.HandleFinalized(executed.Batch, result)
 	if r.config.ObserveEntries != nil && r.GetView() != nil {
 		r.config.ObserveEntries(result.Entries)
 	}

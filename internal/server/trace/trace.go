@@ -49,8 +49,8 @@ const (
 	VoterBallot
 	VoterProposal
 	VoterFinalization
-	TicketWait
-	TicketPreparation
+	PermitWait
+	PermitPreparation
 	AdmissionToStorage
 	// The steps of the loop are in the order of runloop.Interval.
 	loopBusy
@@ -70,7 +70,7 @@ var stepNames = [stepCount]string{
 	"voter/execution", "voter/log_sync", "voter/safety_sync", "voter/vote",
 	"leader/proposal", "leader/first_peers", "leader/last_peers", "leader/quorum", "leader/last_ballot",
 	"leader/lookahead", "voter/certificate", "voter/ballot", "voter/proposal", "voter/finalization",
-	"ingress/ticket_wait", "ingress/preparation", "ingress/to_storage",
+	"ingress/permit_wait", "ingress/preparation", "ingress/to_storage",
 	"loop/busy", "loop/idle", "loop/ordering_wait", "loop/bulk_wait",
 }
 

@@ -21,8 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// LoadReport is a validator's account of its capacity, which it broadcasts when that changes. It affects no decision.
-type LoadReport struct {
+// Credit is a validator's account of its capacity, which its ballots carry. It affects no decision.
+type Credit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of stored, undecided proposals in the cluster at which the sender's judge, memory or queue of missing bundles is full.
 	MaxPending uint32 `protobuf:"varint,1,opt,name=max_pending,json=maxPending,proto3" json:"max_pending,omitempty"`
@@ -30,8 +30,73 @@ type LoadReport struct {
 	StorageDelayMs uint32 `protobuf:"varint,2,opt,name=storage_delay_ms,json=storageDelayMs,proto3" json:"storage_delay_ms,omitempty"`
 	// More submissions arrive at the sender than it can start.
 	Overloaded bool `protobuf:"varint,3,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
-	// The mean duration of a call of the sender's judge, without the time in its queue.
-	JudgeTimeMs uint32 `protobuf:"varint,4,opt,name=judge_time_ms,json=judgeTimeMs,proto3" json:"judge_time_ms,omitempty"`
+	// The mean duration of a call of the sender's judge without the time in its queue, or the mean age of its running calls.
+	JudgeTimeMs   uint32 `protobuf:"varint,4,opt,name=judge_time_ms,json=judgeTimeMs,proto3" json:"judge_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Credit) Reset() {
+	*x = Credit{}
+	mi := &file_declog_v1_load_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Credit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Credit) ProtoMessage() {}
+
+func (x *Credit) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_load_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Credit.ProtoReflect.Descriptor instead.
+func (*Credit) Descriptor() ([]byte, []int) {
+	return file_declog_v1_load_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Credit) GetMaxPending() uint32 {
+	if x != nil {
+		return x.MaxPending
+	}
+	return 0
+}
+
+func (x *Credit) GetStorageDelayMs() uint32 {
+	if x != nil {
+		return x.StorageDelayMs
+	}
+	return 0
+}
+
+func (x *Credit) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
+}
+
+func (x *Credit) GetJudgeTimeMs() uint32 {
+	if x != nil {
+		return x.JudgeTimeMs
+	}
+	return 0
+}
+
+// LoadReport is broadcast when it changes, so it also reaches a validator that has stopped following the log.
+type LoadReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
 	// The data in the sender's hot window that it cannot delete yet, in KiB. 0 if the sender is not ready, or its window is full.
 	PinnedKib     uint32 `protobuf:"varint,6,opt,name=pinned_kib,json=pinnedKib,proto3" json:"pinned_kib,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -40,7 +105,7 @@ type LoadReport struct {
 
 func (x *LoadReport) Reset() {
 	*x = LoadReport{}
-	mi := &file_declog_v1_load_proto_msgTypes[0]
+	mi := &file_declog_v1_load_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -52,7 +117,7 @@ func (x *LoadReport) String() string {
 func (*LoadReport) ProtoMessage() {}
 
 func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_load_proto_msgTypes[0]
+	mi := &file_declog_v1_load_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -65,35 +130,7 @@ func (x *LoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
 func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_declog_v1_load_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *LoadReport) GetMaxPending() uint32 {
-	if x != nil {
-		return x.MaxPending
-	}
-	return 0
-}
-
-func (x *LoadReport) GetStorageDelayMs() uint32 {
-	if x != nil {
-		return x.StorageDelayMs
-	}
-	return 0
-}
-
-func (x *LoadReport) GetOverloaded() bool {
-	if x != nil {
-		return x.Overloaded
-	}
-	return false
-}
-
-func (x *LoadReport) GetJudgeTimeMs() uint32 {
-	if x != nil {
-		return x.JudgeTimeMs
-	}
-	return 0
+	return file_declog_v1_load_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *LoadReport) GetPinnedKib() uint32 {
@@ -119,7 +156,7 @@ type IngressHint struct {
 
 func (x *IngressHint) Reset() {
 	*x = IngressHint{}
-	mi := &file_declog_v1_load_proto_msgTypes[1]
+	mi := &file_declog_v1_load_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -131,7 +168,7 @@ func (x *IngressHint) String() string {
 func (*IngressHint) ProtoMessage() {}
 
 func (x *IngressHint) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_load_proto_msgTypes[1]
+	mi := &file_declog_v1_load_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -144,7 +181,7 @@ func (x *IngressHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IngressHint.ProtoReflect.Descriptor instead.
 func (*IngressHint) Descriptor() ([]byte, []int) {
-	return file_declog_v1_load_proto_rawDescGZIP(), []int{1}
+	return file_declog_v1_load_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *IngressHint) GetEpoch() uint64 {
@@ -179,18 +216,20 @@ var File_declog_v1_load_proto protoreflect.FileDescriptor
 
 const file_declog_v1_load_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/load.proto\x12\tdeclog.v1\"\xcf\x01\n" +
-	"\n" +
-	"LoadReport\x12\x1f\n" +
+	"\x14declog/v1/load.proto\x12\tdeclog.v1\"\x97\x01\n" +
+	"\x06Credit\x12\x1f\n" +
 	"\vmax_pending\x18\x01 \x01(\rR\n" +
 	"maxPending\x12(\n" +
 	"\x10storage_delay_ms\x18\x02 \x01(\rR\x0estorageDelayMs\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x03 \x01(\bR\n" +
 	"overloaded\x12\"\n" +
-	"\rjudge_time_ms\x18\x04 \x01(\rR\vjudgeTimeMs\x12\x1d\n" +
+	"\rjudge_time_ms\x18\x04 \x01(\rR\vjudgeTimeMs\"z\n" +
 	"\n" +
-	"pinned_kib\x18\x06 \x01(\rR\tpinnedKibJ\x04\b\x05\x10\x06R\rqueue_time_ms\"\x81\x01\n" +
+	"LoadReport\x12\x1d\n" +
+	"\n" +
+	"pinned_kib\x18\x06 \x01(\rR\tpinnedKibJ\x04\b\x01\x10\x06R\vmax_pendingR\x10storage_delay_msR\n" +
+	"overloadedR\rjudge_time_msR\rqueue_time_ms\"\x81\x01\n" +
 	"\vIngressHint\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tpreferred\x18\x02 \x03(\rR\tpreferred\x12\x14\n" +
@@ -211,10 +250,11 @@ func file_declog_v1_load_proto_rawDescGZIP() []byte {
 	return file_declog_v1_load_proto_rawDescData
 }
 
-var file_declog_v1_load_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_declog_v1_load_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_declog_v1_load_proto_goTypes = []any{
-	(*LoadReport)(nil),  // 0: declog.v1.LoadReport
-	(*IngressHint)(nil), // 1: declog.v1.IngressHint
+	(*Credit)(nil),      // 0: declog.v1.Credit
+	(*LoadReport)(nil),  // 1: declog.v1.LoadReport
+	(*IngressHint)(nil), // 2: declog.v1.IngressHint
 }
 var file_declog_v1_load_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -235,7 +275,7 @@ func file_declog_v1_load_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_load_proto_rawDesc), len(file_declog_v1_load_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -266,8 +266,10 @@ type Ballot struct {
 	RationaleCiphertexts []byte `protobuf:"bytes,18,opt,name=rationale_ciphertexts,json=rationaleCiphertexts,proto3" json:"rationale_ciphertexts,omitempty"`
 	// Replaces rationale_ciphertexts in what the validator signs and in what clients get. No ballot of a block has it.
 	RationaleCiphertextsDigest []byte `protobuf:"bytes,19,opt,name=rationale_ciphertexts_digest,json=rationaleCiphertextsDigest,proto3" json:"rationale_ciphertexts_digest,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// Absent while the validator's last credit holds. The ledger ignores it.
+	Credit        *Credit `protobuf:"bytes,23,opt,name=credit,proto3" json:"credit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ballot) Reset() {
@@ -429,6 +431,13 @@ func (x *Ballot) GetRationaleCiphertexts() []byte {
 func (x *Ballot) GetRationaleCiphertextsDigest() []byte {
 	if x != nil {
 		return x.RationaleCiphertextsDigest
+	}
+	return nil
+}
+
+func (x *Ballot) GetCredit() *Credit {
+	if x != nil {
+		return x.Credit
 	}
 	return nil
 }
@@ -1855,7 +1864,7 @@ var File_declog_v1_log_proto protoreflect.FileDescriptor
 
 const file_declog_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x15declog/v1/claim.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\xfd\x05\n" +
+	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x15declog/v1/claim.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x14declog/v1/load.proto\x1a\x18declog/v1/proposal.proto\"\xa8\x06\n" +
 	"\x06Ballot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x1a\n" +
@@ -1878,7 +1887,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x0frationale_batch\x18\x10 \x01(\fR\x0erationaleBatch\x12=\n" +
 	"\x1arationale_acknowledgements\x18\x11 \x01(\fR\x19rationaleAcknowledgements\x123\n" +
 	"\x15rationale_ciphertexts\x18\x12 \x01(\fR\x14rationaleCiphertexts\x12@\n" +
-	"\x1crationale_ciphertexts_digest\x18\x13 \x01(\fR\x1arationaleCiphertextsDigest\"\xa9\x01\n" +
+	"\x1crationale_ciphertexts_digest\x18\x13 \x01(\fR\x1arationaleCiphertextsDigest\x12)\n" +
+	"\x06credit\x18\x17 \x01(\v2\x11.declog.v1.CreditR\x06credit\"\xa9\x01\n" +
 	"\fSignedAction\x12)\n" +
 	"\x06action\x18\x01 \x01(\v2\x11.declog.v1.ActionR\x06action\x12<\n" +
 	"\n" +
@@ -2093,65 +2103,67 @@ var file_declog_v1_log_proto_goTypes = []any{
 	(*Certificate)(nil),            // 19: declog.v1.Certificate
 	(*BallotProof)(nil),            // 20: declog.v1.BallotProof
 	(*Attempt)(nil),                // 21: declog.v1.Attempt
-	(*Action)(nil),                 // 22: declog.v1.Action
-	(*OperatorSignature)(nil),      // 23: declog.v1.OperatorSignature
-	(*Membership)(nil),             // 24: declog.v1.Membership
-	(*Governance)(nil),             // 25: declog.v1.Governance
-	(*ConfigurationReference)(nil), // 26: declog.v1.ConfigurationReference
-	(*ClaimRecord)(nil),            // 27: declog.v1.ClaimRecord
-	(*SignedProposal)(nil),         // 28: declog.v1.SignedProposal
-	(*Encoding)(nil),               // 29: declog.v1.Encoding
-	(AbstentionReason)(0),          // 30: declog.v1.AbstentionReason
-	(Verdict)(0),                   // 31: declog.v1.Verdict
-	(*Citation)(nil),               // 32: declog.v1.Citation
-	(*Profile)(nil),                // 33: declog.v1.Profile
-	(*Evidence)(nil),               // 34: declog.v1.Evidence
-	(*ConfigurationExcerpt)(nil),   // 35: declog.v1.ConfigurationExcerpt
+	(*Credit)(nil),                 // 22: declog.v1.Credit
+	(*Action)(nil),                 // 23: declog.v1.Action
+	(*OperatorSignature)(nil),      // 24: declog.v1.OperatorSignature
+	(*Membership)(nil),             // 25: declog.v1.Membership
+	(*Governance)(nil),             // 26: declog.v1.Governance
+	(*ConfigurationReference)(nil), // 27: declog.v1.ConfigurationReference
+	(*ClaimRecord)(nil),            // 28: declog.v1.ClaimRecord
+	(*SignedProposal)(nil),         // 29: declog.v1.SignedProposal
+	(*Encoding)(nil),               // 30: declog.v1.Encoding
+	(AbstentionReason)(0),          // 31: declog.v1.AbstentionReason
+	(Verdict)(0),                   // 32: declog.v1.Verdict
+	(*Citation)(nil),               // 33: declog.v1.Citation
+	(*Profile)(nil),                // 34: declog.v1.Profile
+	(*Evidence)(nil),               // 35: declog.v1.Evidence
+	(*ConfigurationExcerpt)(nil),   // 36: declog.v1.ConfigurationExcerpt
 }
 var file_declog_v1_log_proto_depIdxs = []int32{
 	21, // 0: declog.v1.Ballot.attempts:type_name -> declog.v1.Attempt
-	22, // 1: declog.v1.SignedAction.action:type_name -> declog.v1.Action
-	23, // 2: declog.v1.SignedAction.signatures:type_name -> declog.v1.OperatorSignature
-	19, // 3: declog.v1.SignedAction.receipt:type_name -> declog.v1.Certificate
-	5,  // 4: declog.v1.Payload.ballots:type_name -> declog.v1.SignedBallot
-	8,  // 5: declog.v1.Checkpoint.epoch_end:type_name -> declog.v1.EpochEnd
-	7,  // 6: declog.v1.BlockHeader.checkpoint:type_name -> declog.v1.Checkpoint
-	9,  // 7: declog.v1.QuorumCertificate.header:type_name -> declog.v1.BlockHeader
-	24, // 8: declog.v1.EpochProof.membership:type_name -> declog.v1.Membership
-	10, // 9: declog.v1.EpochProof.certificate:type_name -> declog.v1.QuorumCertificate
-	11, // 10: declog.v1.EpochChain.proofs:type_name -> declog.v1.EpochProof
-	9,  // 11: declog.v1.Block.header:type_name -> declog.v1.BlockHeader
-	10, // 12: declog.v1.Block.parent_certificate:type_name -> declog.v1.QuorumCertificate
-	15, // 13: declog.v1.Entry.decision:type_name -> declog.v1.Decision
-	25, // 14: declog.v1.Entry.governance:type_name -> declog.v1.Governance
-	26, // 15: declog.v1.Entry.configuration:type_name -> declog.v1.ConfigurationReference
-	27, // 16: declog.v1.Entry.claim:type_name -> declog.v1.ClaimRecord
-	28, // 17: declog.v1.Decision.signed_proposal:type_name -> declog.v1.SignedProposal
-	0,  // 18: declog.v1.Decision.outcome:type_name -> declog.v1.Outcome
-	1,  // 19: declog.v1.Decision.escalation_reason:type_name -> declog.v1.EscalationReason
-	29, // 20: declog.v1.Decision.encoding:type_name -> declog.v1.Encoding
-	16, // 21: declog.v1.Decision.votes:type_name -> declog.v1.VoteTable
-	25, // 22: declog.v1.Decision.waiver:type_name -> declog.v1.Governance
-	0,  // 23: declog.v1.Decision.canary_outcome:type_name -> declog.v1.Outcome
-	17, // 24: declog.v1.VoteTable.abstentions:type_name -> declog.v1.AbstentionRow
-	18, // 25: declog.v1.VoteTable.citations:type_name -> declog.v1.CitationRow
-	30, // 26: declog.v1.AbstentionRow.reason:type_name -> declog.v1.AbstentionReason
-	31, // 27: declog.v1.CitationRow.verdict:type_name -> declog.v1.Verdict
-	32, // 28: declog.v1.CitationRow.citation:type_name -> declog.v1.Citation
-	14, // 29: declog.v1.Certificate.entry:type_name -> declog.v1.Entry
-	10, // 30: declog.v1.Certificate.checkpoint:type_name -> declog.v1.QuorumCertificate
-	33, // 31: declog.v1.Certificate.profile:type_name -> declog.v1.Profile
-	34, // 32: declog.v1.Certificate.evidence:type_name -> declog.v1.Evidence
-	20, // 33: declog.v1.Certificate.ballots:type_name -> declog.v1.BallotProof
-	21, // 34: declog.v1.Certificate.attempts:type_name -> declog.v1.Attempt
-	35, // 35: declog.v1.Certificate.configuration:type_name -> declog.v1.ConfigurationExcerpt
-	11, // 36: declog.v1.Certificate.epochs:type_name -> declog.v1.EpochProof
-	5,  // 37: declog.v1.BallotProof.ballot:type_name -> declog.v1.SignedBallot
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	22, // 1: declog.v1.Ballot.credit:type_name -> declog.v1.Credit
+	23, // 2: declog.v1.SignedAction.action:type_name -> declog.v1.Action
+	24, // 3: declog.v1.SignedAction.signatures:type_name -> declog.v1.OperatorSignature
+	19, // 4: declog.v1.SignedAction.receipt:type_name -> declog.v1.Certificate
+	5,  // 5: declog.v1.Payload.ballots:type_name -> declog.v1.SignedBallot
+	8,  // 6: declog.v1.Checkpoint.epoch_end:type_name -> declog.v1.EpochEnd
+	7,  // 7: declog.v1.BlockHeader.checkpoint:type_name -> declog.v1.Checkpoint
+	9,  // 8: declog.v1.QuorumCertificate.header:type_name -> declog.v1.BlockHeader
+	25, // 9: declog.v1.EpochProof.membership:type_name -> declog.v1.Membership
+	10, // 10: declog.v1.EpochProof.certificate:type_name -> declog.v1.QuorumCertificate
+	11, // 11: declog.v1.EpochChain.proofs:type_name -> declog.v1.EpochProof
+	9,  // 12: declog.v1.Block.header:type_name -> declog.v1.BlockHeader
+	10, // 13: declog.v1.Block.parent_certificate:type_name -> declog.v1.QuorumCertificate
+	15, // 14: declog.v1.Entry.decision:type_name -> declog.v1.Decision
+	26, // 15: declog.v1.Entry.governance:type_name -> declog.v1.Governance
+	27, // 16: declog.v1.Entry.configuration:type_name -> declog.v1.ConfigurationReference
+	28, // 17: declog.v1.Entry.claim:type_name -> declog.v1.ClaimRecord
+	29, // 18: declog.v1.Decision.signed_proposal:type_name -> declog.v1.SignedProposal
+	0,  // 19: declog.v1.Decision.outcome:type_name -> declog.v1.Outcome
+	1,  // 20: declog.v1.Decision.escalation_reason:type_name -> declog.v1.EscalationReason
+	30, // 21: declog.v1.Decision.encoding:type_name -> declog.v1.Encoding
+	16, // 22: declog.v1.Decision.votes:type_name -> declog.v1.VoteTable
+	26, // 23: declog.v1.Decision.waiver:type_name -> declog.v1.Governance
+	0,  // 24: declog.v1.Decision.canary_outcome:type_name -> declog.v1.Outcome
+	17, // 25: declog.v1.VoteTable.abstentions:type_name -> declog.v1.AbstentionRow
+	18, // 26: declog.v1.VoteTable.citations:type_name -> declog.v1.CitationRow
+	31, // 27: declog.v1.AbstentionRow.reason:type_name -> declog.v1.AbstentionReason
+	32, // 28: declog.v1.CitationRow.verdict:type_name -> declog.v1.Verdict
+	33, // 29: declog.v1.CitationRow.citation:type_name -> declog.v1.Citation
+	14, // 30: declog.v1.Certificate.entry:type_name -> declog.v1.Entry
+	10, // 31: declog.v1.Certificate.checkpoint:type_name -> declog.v1.QuorumCertificate
+	34, // 32: declog.v1.Certificate.profile:type_name -> declog.v1.Profile
+	35, // 33: declog.v1.Certificate.evidence:type_name -> declog.v1.Evidence
+	20, // 34: declog.v1.Certificate.ballots:type_name -> declog.v1.BallotProof
+	21, // 35: declog.v1.Certificate.attempts:type_name -> declog.v1.Attempt
+	36, // 36: declog.v1.Certificate.configuration:type_name -> declog.v1.ConfigurationExcerpt
+	11, // 37: declog.v1.Certificate.epochs:type_name -> declog.v1.EpochProof
+	5,  // 38: declog.v1.BallotProof.ballot:type_name -> declog.v1.SignedBallot
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_log_proto_init() }
@@ -2162,6 +2174,7 @@ func file_declog_v1_log_proto_init() {
 	file_declog_v1_claim_proto_init()
 	file_declog_v1_genesis_proto_init()
 	file_declog_v1_governance_proto_init()
+	file_declog_v1_load_proto_init()
 	file_declog_v1_proposal_proto_init()
 	file_declog_v1_log_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}

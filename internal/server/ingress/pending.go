@@ -1,0 +1,83 @@
+package ingress
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/server/load"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// contentSizeTimeout is the time after an attempt's storage for which the size of its bundle is polled.
+// A validator that is no reader of the bundle never learns it, and holds only a shard.
+const contentSizeTimeout = 2 * time.Second
+
+type pendingAttempt struct {
+	client, domain string
+	proposalID     signing.Digest
+	storedAt       time.Duration
+	// bundleBytes is the packed size, or the uncompressed size if that is known and larger. Readers hold the latter until they vote.
+	bundleBytes int64
+	// diskBytes is what the attempt takes of the hot window until it is decided.
+	diskBytes int64
+	// isOwn means that the attempt counts toward this validator's max_pending_per_ingress.
+	isOwn bool
+}
+
+// pendingAttempts holds the cluster's available attempts. No faulty ingress can add one without a client's signature and evidence.
+type pendingAttempts struct {
+	attempts    map[signing.Digest]pendingAttempt
+	bundleBytes int64
+	diskBacklog load.DiskBacklog
+	// unsizedIDs lists the attempts whose uncompressed size updateSizes has yet to read.
+	unsizedIDs []signing.Digest
+	// changes holds those since the last call of takeChanges.
+	changes []load.PendingChange
+}
+
+func (p *pendingAttempts) addAttempt(id signing.Digest, attempt pendingAttempt, isSized bool) {
+	p.attempts[id] = attempt
+	if p.countAttempt(attempt, 1); !isSized {
+		p.unsizedIDs = append(p.unsizedIDs, id)
+	}
+}
+
+func (p *pendingAttempts) removeAttempt(id signing.Digest) (removed pendingAttempt, wasPending bool) {
+	if removed, wasPending = p.attempts[id]; wasPending {
+		p.countAttempt(removed, -1)
+		delete(p.attempts, id)
+	}
+	return removed, wasPending
+}
+
+func (p *pendingAttempts) countAttempt(attempt pendingAttempt, count int) {
+	p.bundleBytes += int64(count) * attempt.bundleBytes
+	p.diskBacklog.AddBytes(attempt.domain, attempt.client, int64(count)*attempt.diskBytes)
+	p.changes = append(p.changes, load.PendingChange{
+		Client: attempt.client, BundleBytes: attempt.bundleBytes, IsOwn: attempt.isOwn, Count: count,
+	})
+}
+
+// takeChanges returns a slice that is valid until the next change.
+func (p *pendingAttempts) takeChanges() []load.PendingChange {
+	changes := p.changes
+	p.changes = changes[:0]
+	return changes
+}
+
+// updateSizes replaces the packed size of each attempt in unsizedIDs whose bundle has been unpacked.
+func (p *pendingAttempts) updateSizes(now time.Duration, getContentSize func(signing.Digest) (uint64, bool)) {
+	p.unsizedIDs = slices.DeleteFunc(p.unsizedIDs, func(id signing.Digest) bool {
+		attempt, isPending := p.attempts[id]
+		if !isPending {
+			return true
+		}
+		size, isHeld := getContentSize(id)
+		if int64(size) > attempt.bundleBytes {
+			p.removeAttempt(id)
+			attempt.bundleBytes = int64(size)
+			p.addAttempt(id, attempt, true)
+		}
+		return isHeld || now-attempt.storedAt > contentSizeTimeout
+	})
+}

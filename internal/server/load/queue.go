@@ -1,0 +1,165 @@
+package load
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// The queue holds maxBurstWaitingCount permits ahead of a client, each for up to maxBurstWaitTime.
+	maxBurstWaitingCount, maxBurstWaitTime = 512, 5 * time.Second
+	// An overload begins when a permit has waited for overloadWaitTime.
+	// The queue then holds what the ingress stores in overloadQueueTime.
+	overloadWaitTime, overloadQueueTime, minWaitingCount = time.Second, 250 * time.Millisecond, 4
+	// Scores are similar up to the ratio similarScoreFactor. From lowScoreFactor on, the lower one passes a full window.
+	similarScoreFactor, lowScoreFactor = 1.25, 4
+)
+
+func (c *Controller) isOverloaded() bool { return c.overloadTime > 0 }
+
+// checkQueue counts only the waiting permits of clients whose rank is similar or better, because a permit passes all others.
+func (c *Controller) checkQueue(client string, maxCount int) error {
+	if len(c.waiting) < maxCount || c.total.countUnstored() < minWindowSize {
+		return nil
+	}
+	own, aheadCount := c.getAccount(client), 0
+	last := own.computeRank()
+	last.clientScore = similarScoreFactor * last.clientScore
+	lastGroup := last
+	lastGroup.groupScore = similarScoreFactor * last.groupScore
+	for _, permit := range c.waiting {
+		bound := lastGroup
+		if own.group != nil && permit.account.group == own.group {
+			bound = last
+		}
+		if permit.account.computeRank().precedes(bound) {
+			aheadCount++
+		}
+	}
+	if aheadCount < maxCount {
+		return nil
+	}
+	c.overloadTime = stateTimeout
+	return &OverloadError{RetryAfter: minRetryDelay, Cause: fmt.Sprintf(
+		"%d submissions may wait for the cluster; %d are ahead of client %q", c.maxWaitingCount, aheadCount, client)}
+}
+
+// checkTimeout refuses a submission whose caller would probably be gone before the decision, unless the window is nearly empty.
+func (c *Controller) checkTimeout(timeout time.Duration) error {
+	if !c.isOverloaded() || timeout >= c.window.delay || float64(c.load) < c.window.minSize {
+		return nil
+	}
+	return &OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf("the call times out in %v, and a decision needs %v",
+		timeout.Round(time.Millisecond), c.window.delay.Round(time.Millisecond))}
+}
+
+func (c *Controller) removeWaiting(permit *Permit) {
+	index := slices.Index(c.waiting, permit)
+	c.waiting = slices.Delete(c.waiting, index, index+1)
+}
+
+// expireWaiting refuses the permits that have waited too long, and returns the longest wait.
+// It leaves large bundles, whose retry would repeat a long upload.
+func (c *Controller) expireWaiting(now time.Duration) (longestWait time.Duration) {
+	c.waiting = slices.DeleteFunc(c.waiting, func(permit *Permit) bool {
+		if permit.largeBytes > 0 {
+			return false
+		}
+		longestWait = max(longestWait, now-permit.arrivedAt)
+		err := c.checkTimeout(permit.deadline - now)
+		if now >= permit.waitDeadline {
+			err = &OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf(
+				"the submission of client %q has waited for %v", permit.Client, (now - permit.arrivedAt).Round(time.Millisecond))}
+		}
+		if err != nil {
+			permit.setState(permitReleased)
+			c.recordRefusal(permit.account)
+			permit.onStart(err)
+		}
+		return err != nil
+	})
+	return longestWait
+}
+
+func (c *Controller) startPermitsAndUnlock() {
+	defer c.mutex.Unlock()
+	for len(c.waiting) > 0 && c.total.permitCounts[permitPreparing] < c.maxPreparingCount {
+		permit := c.selectPermit()
+		if permit == nil {
+			return
+		}
+		c.removeWaiting(permit)
+		permit.setState(permitPreparing)
+		permit.startedAt = c.config.GetElapsed()
+		permit.wasLimited = permit.arrivedAt <= c.fullAt
+		c.started = append(c.started, permit)
+		permit.onStart(nil)
+	}
+}
+
+// selectPermit returns, of the permits that may start, the oldest of the client with the best rank, or nil.
+// No client gets the last core.
+func (c *Controller) selectPermit() *Permit {
+	var small, large candidate
+	bound := c.computeWorstStartingRank()
+	for _, permit := range c.waiting {
+		current, client := candidate{permit, permit.account.computeRank()}, permit.account
+		switch {
+		case !current.rank.precedes(bound) || client.permitCounts[permitPreparing] >= c.maxPreparingCount-1:
+		case permit.largeBytes == 0:
+			small = small.selectBetter(current)
+		case client.startedBytes+permit.chargedBytes <= c.getMaxClientBytes() && c.hasPendingMemory(client):
+			large = large.selectBetter(current)
+		}
+	}
+	// No smaller large bundle passes the best one, which could starve it.
+	if large.permit != nil && c.total.startedBytes+large.permit.chargedBytes <= c.getMaxStartedBytes() &&
+		c.transfers.allowsStart(c.conditions.Transfers, large.permit.chargedBytes, c.total.startedBytes, c.config.GetElapsed()) {
+		return large.selectBetter(small).permit
+	}
+	return small.permit
+}
+
+type candidate struct {
+	permit *Permit
+	rank   rank
+}
+
+// selectBetter prefers c if the ranks are equal. Either permit may be nil.
+func (c candidate) selectBetter(other candidate) candidate {
+	if c.permit == nil || other.permit != nil && other.rank.precedes(c.rank) {
+		return other
+	}
+	return c
+}
+
+// computeWorstStartingRank returns the rank that a permit must precede to start. A full window still starts those that
+// are far ahead of the others that wait, so that they do not wait at all. That ends as the window is exceeded.
+func (c *Controller) computeWorstStartingRank() rank {
+	excess := float64(c.load) - c.window.size
+	if excess < 0 {
+		return rank{priority: -1}
+	}
+	c.fullAt = c.config.GetElapsed()
+	c.window.startLimiting()
+	if excess >= c.window.size+maxMinSize {
+		return rank{priority: math.MaxInt32}
+	}
+	// A priority counts beside the permits that hold the window too, because the others may have been refused.
+	lowestPriority, sum := math.MaxInt32, 0.0
+	for _, permit := range c.started {
+		if permit.state != permitReleased {
+			lowestPriority = min(lowestPriority, permit.account.getPriority())
+		}
+		if lowestPriority == 0 {
+			break
+		}
+	}
+	for _, permit := range c.waiting {
+		sum += permit.account.computeRank().groupScore
+	}
+	stepCount := int(excess / max(c.window.minSize/2, 1))
+	return rank{priority: lowestPriority, groupScore: math.Ldexp(sum/float64(len(c.waiting))/lowScoreFactor, -stepCount)}
+}
