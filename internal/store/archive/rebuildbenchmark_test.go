@@ -45,9 +45,9 @@ func (m *validatorMeter) Send(peer int, _ runloop.Lane, message *pb.PeerMessage)
 func BenchmarkRebuild(b *testing.B) {
 	c := newCluster(b, clusterOptions{
 		workloadShape: workloadShape{validatorCount: 64, attemptsPerBlock: 40, evidenceBytes: 15_500},
-		runningCount:  64, segmentBytes: 4 << 20, snapshotInterval: 512,
+		runningCount:  64, segmentBytes: 4 << 20, snapshotInterval: 512, directory: b.TempDir(),
 	})
-	c.appendBlocks(330, 160)
+	c.appendBlocks(180, 160)
 	v, meters := newVirtualCluster(c), make([]*validatorMeter, len(c.nodes))
 	v.advanceFor(12 * time.Second)
 	for index, service := range v.services {

@@ -40,6 +40,7 @@ type server struct {
 	// repairQuotas apply to requests with is_repair, so that those delay no read of a client.
 	quotas, repairQuotas []readQuota
 	serveFingerprint     func(request *pb.SegmentReadRequest, done func(fingerprint []byte, readBytes int))
+	servePart            func(peer int, request *pb.SegmentReadRequest, done func(data []byte))
 	hasLostRows          func(segmentNumber uint64) bool
 	confirmObject        func(segmentNumber uint64, done func(isConfirmed bool, readBytes uint64))
 	indexer              *index.Indexer
@@ -104,6 +105,11 @@ func (s *server) ServeRead(peer int, request *pb.SegmentReadRequest, respond fun
 		finish()
 	}
 	switch {
+	case request.GetRebuiltPart() != nil:
+		s.servePart(peer, request, func(data []byte) {
+			response.Data = data
+			finish()
+		})
 	case request.GetConfirmsObject():
 		quota.ChargeBytes(now, confirmationCharge)
 		quota.queuedConfirmationCount++
@@ -162,6 +168,8 @@ func (s *server) ServeRead(peer int, request *pb.SegmentReadRequest, respond fun
 
 func (s *server) mayServe(peer int, request *pb.SegmentReadRequest) bool {
 	switch {
+	case request.GetRebuiltPart() != nil:
+		return request.GetLength() == 0 && peer < s.env.Log.Committee.GetSize() && !s.env.IsReadOnly && !s.env.IsDeparted()
 	case request.GetConfirmsObject():
 		return request.GetLength() == 0 && peer != s.env.Self && !s.env.IsReadOnly && !s.env.IsDeparted()
 	case request.GetConfirmsOldRationale():

@@ -76,7 +76,7 @@ func NewService(config environment.Config, progress *pb.ArchiveProgress) *Servic
 	unmonitoredReaders := s.readers.CloneWithFetcher(s.fetcher)
 	s.server.oldRationales, s.server.readHotUnit = oldrationales.NewStore(unmonitoredReaders, s.fetcher), s.repairer.ServeHotUnit
 	s.server.serveFingerprint, s.server.hasLostRows = s.repairer.ServeFingerprint, s.repairer.HasLostRows
-	s.server.confirmObject = s.repairer.Eviction.ConfirmObject
+	s.server.confirmObject, s.server.servePart = s.repairer.Eviction.ConfirmObject, s.repairer.Helper.ServePart
 	s.converter = oldrationales.NewConverter(s.server.oldRationales, s.repairer.Losses, progress)
 	s.departures = oldrationales.NewDepartures(s.server.oldRationales, s.repairer.Losses, progress)
 	s.server.oldTexts, s.server.oldVotes = oldrationales.NewTextServer(s.server.oldRationales, progress), oldrationales.NewVoteConfirmer(s.server.oldRationales)

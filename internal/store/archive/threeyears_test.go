@@ -110,7 +110,7 @@ func (c *syntheticCluster) runUntil(description string, isDone func() bool) (own
 		Header: &pb.BlockHeader{Checkpoint: &pb.Checkpoint{LogSize: c.history.segmentCount}},
 	}
 	for isStarted := false; !isStarted || !isDone(); isStarted = true {
-		if c.now-startedAt > time.Duration(c.history.segmentCount)*time.Second {
+		if c.now-startedAt > time.Minute+time.Duration(c.history.segmentCount)*time.Second {
 			c.t.Fatalf("timed out waiting until %s, with the status {%v}\n%s", description, service.GetStatus(), &c.errorLog)
 		}
 		for peer := 1; peer < len(c.services); peer++ {

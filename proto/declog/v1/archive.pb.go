@@ -1406,6 +1406,9 @@ type SegmentReadRequest struct {
 	ConfirmsOldRationale bool `protobuf:"varint,25,opt,name=confirms_old_rationale,json=confirmsOldRationale,proto3" json:"confirms_old_rationale,omitempty"`
 	// Asks the receiver instead to compare its object of the segment with its digest. The requester's eviction awaits that.
 	ConfirmsObject bool `protobuf:"varint,26,opt,name=confirms_object,json=confirmsObject,proto3" json:"confirms_object,omitempty"`
+	// Asks the receiver instead to rebuild this part of the requester's object. internal/store/archive/repair/helper.go
+	// has the format of the response's data.
+	RebuiltPart *IndexRange `protobuf:"bytes,27,opt,name=rebuilt_part,json=rebuiltPart,proto3" json:"rebuilt_part,omitempty"`
 	// Asks instead for an object of the receiver's search index.
 	IndexObject   *IndexObjectRequest `protobuf:"bytes,40,opt,name=index_object,json=indexObject,proto3" json:"index_object,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1566,6 +1569,13 @@ func (x *SegmentReadRequest) GetConfirmsObject() bool {
 		return x.ConfirmsObject
 	}
 	return false
+}
+
+func (x *SegmentReadRequest) GetRebuiltPart() *IndexRange {
+	if x != nil {
+		return x.RebuiltPart
+	}
+	return nil
 }
 
 func (x *SegmentReadRequest) GetIndexObject() *IndexObjectRequest {
@@ -2504,7 +2514,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\rread_response\x18\x02 \x01(\v2\x1e.declog.v1.SegmentReadResponseH\x00R\freadResponse\x121\n" +
 	"\bholdings\x18\x03 \x01(\v2\x13.declog.v1.HoldingsH\x00R\bholdings\x12)\n" +
 	"\x0fsuspect_segment\x18\x04 \x01(\x04H\x00R\x0esuspectSegmentB\x06\n" +
-	"\x04body\"\xbf\x06\n" +
+	"\x04body\"\xf9\x06\n" +
 	"\x12SegmentReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -2526,7 +2536,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x14old_rationale_digest\x18\x17 \x01(\fR\x12oldRationaleDigest\x129\n" +
 	"\x19old_rationale_entry_index\x18\x18 \x01(\x04R\x16oldRationaleEntryIndex\x124\n" +
 	"\x16confirms_old_rationale\x18\x19 \x01(\bR\x14confirmsOldRationale\x12'\n" +
-	"\x0fconfirms_object\x18\x1a \x01(\bR\x0econfirmsObject\x12@\n" +
+	"\x0fconfirms_object\x18\x1a \x01(\bR\x0econfirmsObject\x128\n" +
+	"\frebuilt_part\x18\x1b \x01(\v2\x15.declog.v1.IndexRangeR\vrebuiltPart\x12@\n" +
 	"\findex_object\x18( \x01(\v2\x1d.declog.v1.IndexObjectRequestR\vindexObjectJ\x04\b\t\x10\fJ\x04\b\r\x10\x12\"\x95\x03\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +
@@ -2699,23 +2710,24 @@ var file_declog_v1_archive_proto_depIdxs = []int32{
 	19, // 27: declog.v1.ArchiveMessage.read_response:type_name -> declog.v1.SegmentReadResponse
 	20, // 28: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
 	29, // 29: declog.v1.SegmentReadRequest.fingerprint_ranges:type_name -> declog.v1.IndexRange
-	24, // 30: declog.v1.SegmentReadRequest.index_object:type_name -> declog.v1.IndexObjectRequest
-	13, // 31: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
-	29, // 32: declog.v1.SegmentReadResponse.converted_entries:type_name -> declog.v1.IndexRange
-	29, // 33: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
-	29, // 34: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
-	29, // 35: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
-	29, // 36: declog.v1.ArchiveStatus.lost_entries:type_name -> declog.v1.IndexRange
-	29, // 37: declog.v1.IndexManifest.segments:type_name -> declog.v1.IndexRange
-	29, // 38: declog.v1.IndexManifest.entries:type_name -> declog.v1.IndexRange
-	23, // 39: declog.v1.IndexManifest.tables:type_name -> declog.v1.IndexTable
-	29, // 40: declog.v1.IndexObjectRequest.segments:type_name -> declog.v1.IndexRange
-	33, // 41: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	29, // 30: declog.v1.SegmentReadRequest.rebuilt_part:type_name -> declog.v1.IndexRange
+	24, // 31: declog.v1.SegmentReadRequest.index_object:type_name -> declog.v1.IndexObjectRequest
+	13, // 32: declog.v1.SegmentReadResponse.rationale_page:type_name -> declog.v1.RationalePage
+	29, // 33: declog.v1.SegmentReadResponse.converted_entries:type_name -> declog.v1.IndexRange
+	29, // 34: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
+	29, // 35: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
+	29, // 36: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
+	29, // 37: declog.v1.ArchiveStatus.lost_entries:type_name -> declog.v1.IndexRange
+	29, // 38: declog.v1.IndexManifest.segments:type_name -> declog.v1.IndexRange
+	29, // 39: declog.v1.IndexManifest.entries:type_name -> declog.v1.IndexRange
+	23, // 40: declog.v1.IndexManifest.tables:type_name -> declog.v1.IndexTable
+	29, // 41: declog.v1.IndexObjectRequest.segments:type_name -> declog.v1.IndexRange
+	33, // 42: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_archive_proto_init() }

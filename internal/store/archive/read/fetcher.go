@@ -45,6 +45,7 @@ type Fetcher struct {
 	PeerCount       int
 	lastRequestID   uint64
 	active, Queries *hedge.Table[*pb.SegmentReadResponse]
+	longQueries     *hedge.Table[*pb.SegmentReadResponse]
 	waiting         []*Fetch
 	// suspects sent a wrong row or none, and no correct one since. They are asked last.
 	suspects validatorset.Set
@@ -65,8 +66,8 @@ type readServer interface {
 func NewFetcher(env *environment.Environment, ownServer readServer) *Fetcher {
 	return &Fetcher{
 		env: env, ownServer: ownServer, PeerCount: len(env.Log.ListPeers()),
-		OnDamage: func(uint64, validatorset.Set) {},
-		active:   hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler), Queries: hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler),
+		OnDamage: func(uint64, validatorset.Set) {}, longQueries: hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler),
+		active: hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler), Queries: hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler),
 	}
 }
 
@@ -191,6 +192,7 @@ func CountSubsets(setSize, subsetSize int) float64 {
 func (f *Fetcher) HandleResponse(peer int, response *pb.SegmentReadResponse) {
 	f.active.HandleResponse(response.GetRequestId(), peer, response)
 	f.Queries.HandleResponse(response.GetRequestId(), peer, response)
+	f.longQueries.HandleResponse(response.GetRequestId(), peer, response)
 }
 
 // recordResponse reports whether response has a well-formed row.
@@ -309,10 +311,10 @@ func (f *Fetch) DecodeRows(rows []ReceivedRow) (decoded *format.DecodedRun, wron
 		}
 		switch decoded = f.decodeSelected(SelectRows(f.Layout.Coder, rows)); {
 		case decoded == nil:
-		case f.IsUnit:
+		case f.IsUnit || len(rows) <= f.Layout.GetDataShardCount():
 			return decoded, wrongPeers
 		default:
-			return decoded, f.listWrongPeers(rows, decoded.Contents)
+			return decoded, listWrongPeers(f.Layout, rows, decoded.Contents)
 		}
 	}
 	return nil, wrongPeers
@@ -360,20 +362,17 @@ func SelectRows(coder *erasure.Coder, rows []ReceivedRow) [][]byte {
 
 // listWrongPeers compares rows with the encoding of contents. The rows that were decoded cannot serve as the reference,
 // because a wrong byte in their padding does not change contents.
-func (f *Fetch) listWrongPeers(rows []ReceivedRow, contents [][]byte) (wrongPeers validatorset.Set) {
-	dataRowCount := f.Layout.GetDataShardCount()
-	if len(rows) <= dataRowCount {
-		return wrongPeers
-	}
-	correctRows := make([][]byte, f.Layout.GetShardCount())
+func listWrongPeers(layout format.Layout, rows []ReceivedRow, contents [][]byte) (wrongPeers validatorset.Set) {
+	dataRowCount := layout.GetDataShardCount()
+	correctRows := make([][]byte, layout.GetShardCount())
 	for _, content := range contents {
-		shardSize := int(f.Layout.GetShardSize(uint64(len(content))))
+		shardSize := int(layout.GetShardSize(uint64(len(content))))
 		for index := range dataRowCount {
 			shard := content[min(index*shardSize, len(content)):min((index+1)*shardSize, len(content))]
 			correctRows[index] = append(append(correctRows[index], shard...), make([]byte, shardSize-len(shard))...)
 		}
 	}
-	if f.Layout.CompleteRows(correctRows) == nil {
+	if layout.CompleteRows(correctRows) == nil {
 		for _, row := range rows {
 			if !bytes.Equal(row.Data, correctRows[row.ShardIndex]) {
 				wrongPeers.Add(row.Peer)

@@ -21,6 +21,7 @@ type Repairer struct {
 	Units        *unitBuilder
 	Reconciler   *reconciler
 	Eviction     *evictionCheck
+	Helper       *helper
 	watchdog     bucketWatchdog
 	identity     storeIdentity
 	suspects     suspectReporter
@@ -42,9 +43,11 @@ func NewRepairer(readers *read.Factory, objects *read.Fetcher, writer *environme
 		env: env, objects: objects, units: r.Units, losses: r.Losses, waiting: map[format.RunKey][]func(*format.DecodedRun, error){},
 	})
 	r.Units.Readers = r.Readers
+	throttle := newThrottle(env)
+	r.Helper = newHelper(readers.CloneWithFetcher(objects), objects, throttle)
 	restorer := &restorer{
-		env: env, readers: readers, repairReaders: r.Readers, fetcher: objects, areReadable: r.Availability.AreReadable, writer: writer, losses: r.Losses,
-		throttle: newThrottle(env),
+		env: env, readers: readers, repairReaders: r.Readers, availability: r.Availability, writer: writer,
+		losses: r.Losses, throttle: throttle, helpers: newHelperPool(env, objects),
 	}
 	r.Reconciler = newReconciler(restorer, newVerifier(&inspector{env: env, readers: r.Readers}, objects, r.Availability), progress, getBuiltCount)
 	r.identity, r.suspects = storeIdentity{env: env}, suspectReporter{env: env, queue: &r.Reconciler.suspects}

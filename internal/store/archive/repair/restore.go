@@ -3,7 +3,7 @@ package repair
 import (
 	"cmp"
 	"errors"
-	"slices"
+	"maps"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/net/readquota"
@@ -18,9 +18,8 @@ const (
 	restoreBatchSize  = 4
 	maxRestoreBackoff = time.Minute
 	maxActiveRebuilds = 16
-	// A span has at most maxSpanRowBytes from one peer and maxSpanBytes from all, unless it is a single step.
-	maxSpanRowBytes = 1 << 20
-	maxSpanBytes    = 16 << 20
+	// maxLaneCount helpers work on one segment. Each reads its header, so more would cost more requests.
+	maxLaneCount = 8
 )
 
 var errUploadsFail = errors.New("the latest upload has failed")
@@ -30,9 +29,9 @@ type restorer struct {
 	env *environment.Environment
 	// readers use only objects, and repairReaders also the hot tiers.
 	readers, repairReaders *read.Factory
-	fetcher                *read.Fetcher
+	helpers                *helperPool
 	throttle               *throttle
-	areReadable            func(segments format.NumberRange) bool
+	availability           *shardAvailability
 	writer                 *environment.BucketWriter
 	losses                 *LossDetector
 	// After a failed upload, no object is rebuilt before restoreAt, unless another write has succeeded.
@@ -62,26 +61,22 @@ func (s *restorer) getMaxActiveCount() int {
 	return 1
 }
 
-// restoration builds this validator's object of one segment from the objects of the others, or from the hot tiers.
-// Every row is derived from content that was verified against a root in the sealed header or in an entry.
+// restoration builds this validator's object of one segment. Its parts come from helpers, or else from single runs of
+// the other objects or the hot tiers.
+//
+// Invariant: each row has a proof for, or was derived from content with, a root in the sealed header or in a unit that
+// the header commits to. So a helper can cost time, but cannot alter the object.
 type restoration struct {
 	*restorer
-	evidenceRows format.EvidenceRows
-	segment      *pb.Segment
-	layout       format.Layout
-	rows         []byte
-	done         func(error)
-}
-
-// runLoader is a read.Reader or a read.Span.
-type runLoader interface {
-	LoadRun(format.Run) (*format.DecodedRun, error)
-}
-
-// restoreStep restores byteRange of the object. copyRows runs in a job, and can be repeated.
-type restoreStep struct {
-	byteRange format.NumberRange
-	copyRows  func(runLoader) error
+	segment *pb.Segment
+	layout  format.Layout
+	parts   []objectPart
+	// results has the rows of each finished part.
+	results []*partRows
+	// Each lane takes the part at nextPosition until none remains or err is set.
+	nextPosition, laneCount int
+	err                     error
+	done                    func(error)
 }
 
 func (s *restorer) RestoreObject(segment *pb.Segment, done func(error)) {
@@ -90,166 +85,140 @@ func (s *restorer) RestoreObject(segment *pb.Segment, done func(error)) {
 		done(cmp.Or(err, errUploadsFail))
 		return
 	}
-	read.Run(s.repairReaders, func(r *read.Reader) (*pb.SegmentHeader, error) { return r.LoadHeader(segment) }, func(header *pb.SegmentHeader, err error) {
+	read.Run(s.repairReaders, func(reader *read.Reader) ([]objectPart, error) {
+		return loadParts(reader, segment, layout)
+	}, func(parts []objectPart, err error) {
 		if err != nil {
 			done(err)
 			return
 		}
 		s.throttle.memory.acquireWeight(layout.GetRowsSize(segment), func(release func()) {
-			r := &restoration{restorer: s, segment: segment, layout: layout, evidenceRows: format.EvidenceRows{}, rows: make([]byte, layout.GetRowsSize(segment))}
+			r := &restoration{
+				restorer: s, segment: segment, layout: layout, parts: parts, results: make([]*partRows, len(parts)),
+				laneCount: min(len(parts), maxLaneCount),
+			}
 			r.done = func(err error) {
 				release()
+				r.results = nil // The timers of the requests must not keep them alive.
 				done(err)
 			}
-			r.runSteps(r.listSteps(header))
+			for range r.laneCount {
+				r.continueLane(noHelper)
+			}
 		})
 	})
 }
 
-// listSteps returns them in ascending order of offset.
-func (r *restoration) listSteps(header *pb.SegmentHeader) []restoreStep {
-	steps := append(r.makeRationaleSteps(header), r.makeUnitStep(r.segment.GetHeader()), r.makeUnitStep(header.GetFilters()))
-	for _, stripe := range header.GetBlockStripes() {
-		steps = append(steps, r.makeUnitStep(stripe.GetBlocks()))
-	}
-	for _, stripe := range header.GetEntryStripes() {
-		steps = append(steps, r.makeEntryStep(stripe))
-	}
-	slices.SortFunc(steps, func(a, b restoreStep) int { return cmp.Compare(a.byteRange.First, b.byteRange.First) })
-	return steps
-}
-
-func (r *restoration) copyRun(loader runLoader, source format.Run) (*format.DecodedRun, error) {
-	decoded, err := loader.LoadRun(source)
-	if err == nil {
-		copy(r.rows[source.Offset:], decoded.Row)
-	}
-	return decoded, err
-}
-
-func (r *restoration) makeRunStep(source format.Run) restoreStep {
-	return restoreStep{format.NumberRange{First: source.Offset, End: source.Offset + r.layout.GetRunSize(source)}, func(loader runLoader) error {
-		_, err := r.copyRun(loader, source)
-		return err
-	}}
-}
-
-func (r *restoration) makeUnitStep(extent *pb.Extent) restoreStep {
-	return r.makeRunStep(format.MakeUnitRun(r.segment, extent))
-}
-
-func (r *restoration) makeEntryStep(stripe *pb.EntryStripe) restoreStep {
-	return restoreStep{format.NumberRange{First: stripe.GetEvidenceOffset(), End: r.layout.LocateUnitRow(stripe.GetEntries()).End}, func(loader runLoader) error {
-		decoded, err := r.copyRun(loader, format.MakeUnitRun(r.segment, stripe.GetEntries()))
-		if err != nil {
-			return err
+// continueLane prefers the helper of its previous part, which has the header in its cache.
+func (r *restoration) continueLane(previousHelper int) {
+	if r.err != nil || r.nextPosition == len(r.parts) {
+		if r.laneCount--; r.laneCount == 0 {
+			r.uploadObject()
 		}
-		var content format.EntryStripe
-		if err := format.DecodeEntryStripe(decoded.Contents[0], &content); err != nil {
-			return err
-		}
-		r.evidenceRows.AddStripe(r.layout, content.Entries, stripe.GetEvidenceOffset())
-		first := content.FirstIndex
-		for end := first; end <= stripe.GetEndIndex(); end++ {
-			if end < stripe.GetEndIndex() && !r.env.IsRedacted(content.Entries[end-content.FirstIndex]) {
-				continue
-			}
-			if evidence := r.layout.MakeEvidenceRun(r.segment, stripe, &content, first, end); len(evidence.Encodings) > 0 {
-				_, runErr := r.copyRun(loader, evidence)
-				err = cmp.Or(err, runErr)
-			}
-			first = end + 1
-		}
-		return err
-	}}
-}
-
-// runSteps fetches the first steps as one span, continues with the others, and then uploads the object.
-func (r *restoration) runSteps(steps []restoreStep) {
-	if len(steps) == 0 {
-		r.uploadObject()
 		return
 	}
-	byteRange, stepCount, rowCount := steps[0].byteRange, 1, uint64(r.layout.GetDataShardCount())
-	for ; stepCount < len(steps) && steps[stepCount].byteRange.End-byteRange.First <= min(maxSpanRowBytes, maxSpanBytes/rowCount); stepCount++ {
-		byteRange.End = steps[stepCount].byteRange.End
-	}
-	byteCount := (byteRange.End - byteRange.First) * rowCount
-	r.throttle.admitSpan(byteCount, func(release func()) {
-		startedAt := r.env.Scheduler.GetElapsed()
-		r.fetcher.FetchSpan(r.segment, r.layout, byteRange, func(span *read.Span) {
-			r.throttle.resizeWindow(byteCount, r.env.Scheduler.GetElapsed()-startedAt)
-			r.decodeSpan(span, steps[:stepCount], func(remaining []restoreStep) {
-				release()
-				r.runFallback(remaining, func() { r.runSteps(steps[stepCount:]) })
-			})
+	position, part := r.nextPosition, r.parts[r.nextPosition]
+	r.nextPosition++
+	r.requestPart(part, previousHelper, func(rows *partRows, helper int) {
+		if rows != nil {
+			r.results[position] = rows
+			r.continueLane(helper)
+			return
+		}
+		r.runFallback(part, func(rows *partRows, err error) {
+			r.results[position], r.err = rows, cmp.Or(r.err, err)
+			r.continueLane(noHelper)
 		})
 	})
 }
 
-// decodeSpan takes a span, or nil. It passes done the steps from the first one that fails.
-func (r *restoration) decodeSpan(span *read.Span, steps []restoreStep, done func(remaining []restoreStep)) {
-	if span == nil || len(steps) == 0 {
-		done(steps)
+// requestPart passes done nil unless a helper returns rows with valid proofs.
+func (r *restoration) requestPart(part objectPart, preferredHelper int, done func(rows *partRows, helper int)) {
+	number, root, size := r.segment.GetNumber(), format.GetHeaderRoot(r.segment), part.getSize()
+	if r.env.IsWithheld(&pb.SegmentReadRequest{
+		Number: number, HeaderRoot: root, Offset: part.byteRange.First, Length: size,
+	}) {
+		done(nil, noHelper)
 		return
 	}
-	var err error
-	r.throttle.runDecoding(func() { err = steps[0].copyRows(span) }, func() {
-		if err != nil {
-			done(steps)
-		} else {
-			r.decodeSpan(span, steps[1:], done)
-		}
-	})
+	request := &partRequest{
+		message: &pb.SegmentReadRequest{
+			Number: number, HeaderRoot: root, RebuiltPart: part.byteRange.Encode(), IsRepair: true,
+		},
+		preferredHelper: preferredHelper, done: done,
+		verify: func(data []byte, report func(*partRows, error)) {
+			rows := newPartRows(r.env, r.segment, r.layout, part)
+			var err error
+			r.throttle.runDecoding(func() { err = verifyPart(rows, part, data) }, func() { report(rows, err) })
+		},
+	}
+	if holders := r.availability.listOtherHolders(number); len(holders) >= r.layout.GetDataShardCount() {
+		request.peers = holders
+	}
+	r.throttle.admitTransfer(size+part.listingBytes, func() { r.helpers.askNextHelper(request) })
 }
 
-// runFallback fetches each run of steps by itself, which exposes liars, omits redacted bundles and can use the hot tiers.
-// It calls next, or ends the restoration.
-func (r *restoration) runFallback(steps []restoreStep, next func()) {
-	if len(steps) == 0 {
-		next()
-		return
-	}
+// runFallback fetches each run of part by itself, which exposes liars, omits redacted bundles and can use the hot
+// tiers.
+func (r *restoration) runFallback(part objectPart, done func(*partRows, error)) {
 	r.throttle.fallback.acquireWeight(1, func(release func()) {
-		r.runBatches(steps, restoreBatchSize, func(err error) {
-			if release(); err != nil {
-				r.done(err)
-			} else {
-				next()
-			}
-		})
+		rows := newPartRows(r.env, r.segment, r.layout, part)
+		finish := func(err error) {
+			release()
+			done(rows, err)
+		}
+		if r.err != nil {
+			r.env.Scheduler.RunAfter(0, func() { finish(r.err) })
+		} else {
+			r.runBatches(rows, part.steps, restoreBatchSize, finish)
+		}
 	})
 }
 
 // runBatches runs batchSize steps at once, and then the others.
-func (r *restoration) runBatches(steps []restoreStep, batchSize int, done func(error)) {
+func (r *restoration) runBatches(rows *partRows, steps []restoreStep, batchSize int, done func(error)) {
 	batch, readers := steps[:min(len(steps), batchSize)], r.readers
-	if batchSize == 1 || !r.areReadable(format.MakeRangeOf(r.segment.GetNumber())) {
+	if batchSize == 1 || !r.availability.AreReadable(format.MakeRangeOf(r.segment.GetNumber())) {
 		readers = r.repairReaders
 	}
 	read.Run(readers, func(reader *read.Reader) (_ struct{}, firstErr error) {
+		rows.loadRun = func(run format.Run, _ bool) (*format.DecodedRun, error) { return reader.LoadRun(run) }
 		for _, step := range batch {
-			firstErr = cmp.Or(firstErr, step.copyRows(reader))
+			firstErr = cmp.Or(firstErr, step.copyRows(rows))
 		}
+		rows.loadRun = nil // The reader has the contents of the runs.
 		return struct{}{}, firstErr
 	}, func(_ struct{}, err error) {
 		switch {
 		case errors.Is(err, read.ErrUnavailable) && batchSize > 1:
 			// The peers' read quotas may be exhausted. A restart of the object would exhaust them again.
-			r.env.Scheduler.RunAfter(readquota.BurstTime, func() { r.runBatches(steps, 1, done) })
+			r.env.Scheduler.RunAfter(readquota.BurstTime, func() { r.runBatches(rows, steps, 1, done) })
 		case err != nil || len(batch) == len(steps):
 			done(err)
 		default:
-			r.runBatches(steps[len(batch):], restoreBatchSize, done)
+			r.runBatches(rows, steps[len(batch):], restoreBatchSize, done)
 		}
 	})
 }
 
 func (r *restoration) uploadObject() {
-	lostRows := r.losses.SelectLostRows(r.evidenceRows)
+	if r.err != nil {
+		r.done(r.err)
+		return
+	}
+	results, lostRows := r.results, format.EvidenceRows{}
+	for _, result := range results {
+		maps.Copy(lostRows, r.losses.SelectLostRows(result.evidenceRows))
+	}
 	r.writer.RunWrite(func() error {
-		object := r.layout.FinishObject([][]byte{r.rows}, r.env.Log.ID, r.segment)
-		return r.env.PutRebuiltObject(r.segment, object, r.evidenceRows, lostRows)
+		var rows [][]byte
+		evidenceRows := format.EvidenceRows{}
+		for _, result := range results {
+			rows, result.data = append(rows, result.data), nil
+			maps.Copy(evidenceRows, result.evidenceRows)
+		}
+		object := r.layout.FinishObject(rows, r.env.Log.ID, r.segment)
+		return r.env.PutRebuiltObject(r.segment, object, evidenceRows, lostRows)
 	}, func(err error) {
 		r.uploadError, r.uploadedNumber = err, r.segment.GetNumber()
 		if now := r.env.Scheduler.GetElapsed(); err == nil {
@@ -260,45 +229,4 @@ func (r *restoration) uploadObject() {
 		}
 		r.done(err)
 	})
-}
-
-// makeRationaleSteps returns a step for each stripe, and for about MaxEvidenceRunBytes of the header's own bundles.
-func (r *restoration) makeRationaleSteps(header *pb.SegmentHeader) (steps []restoreStep) {
-	for rows := r.layout.ListRationaleRuns(r.segment, header.GetRationaleOffset(), header.GetRationaleBundles()); len(rows) > 0; {
-		count := 1
-		for count < len(rows) && rows[count].Offset-rows[0].Offset < format.MaxEvidenceRunBytes {
-			count++
-		}
-		steps, rows = append(steps, r.makeRunStep(r.joinRationaleRows(rows[:count]))), rows[count:]
-	}
-	for _, stripe := range header.GetRationaleStripes() {
-		steps = append(steps, r.makeRationaleStripeStep(stripe))
-	}
-	return steps
-}
-
-func (r *restoration) makeRationaleStripeStep(stripe *pb.RationaleStripe) restoreStep {
-	byteRange := format.NumberRange{First: stripe.GetShardsOffset(), End: r.layout.LocateUnitRow(stripe.GetBundles()).End}
-	return restoreStep{byteRange, func(loader runLoader) error {
-		decoded, err := r.copyRun(loader, format.MakeUnitRun(r.segment, stripe.GetBundles()))
-		if err != nil {
-			return err
-		}
-		var list pb.RationaleBundleList
-		if err := format.UnpackMessage(decoded.Contents[0], &list); err != nil {
-			return err
-		}
-		_, err = r.copyRun(loader, r.joinRationaleRows(r.layout.ListRationaleRuns(r.segment, byteRange.First, list.GetBundles())))
-		return err
-	}}
-}
-
-// joinRationaleRows returns one run for consecutive rows, and adds them to evidenceRows.
-func (r *restoration) joinRationaleRows(rows []format.Run) format.Run {
-	joined := format.Run{Segment: r.segment, Offset: rows[0].Offset}
-	for _, row := range rows {
-		joined.Encodings, joined.Bundles = append(joined.Encodings, row.Encodings...), append(joined.Bundles, row.Bundles...)
-		r.evidenceRows[row.Offset] = format.EvidenceRow{ShardRoot: string(row.Encodings[0].GetShardRoot()), Size: r.layout.GetRunSize(row)}
-	}
-	return joined
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxObjectMemoryBytes bounds the objects that are being rebuilt, and maxWindowBytes the spans that are requested and not yet decoded.
-	maxObjectMemoryBytes = 112 << 20
+	maxObjectMemoryBytes = 160 << 20
 	maxWindowBytes       = 64 << 20
 	// A span that takes maxQueueDelay longer than the fastest indicates a queue on the link.
 	maxQueueDelay = 250 * time.Millisecond
@@ -24,13 +24,13 @@ const (
 	maxPauseFactor    = 15
 )
 
-// throttle bounds the memory, bandwidth and cores of all rebuilds together.
+// throttle bounds the memory, bandwidth and cores of the own rebuilds and the help with those of peers together.
 type throttle struct {
 	env                             *environment.Environment
 	memory, window, cores, fallback semaphore
-	// nextSpanAt enforces the repair rate.
-	nextSpanAt time.Duration
-	minDelay   time.Duration
+	// nextTransferAt enforces the repair rate.
+	nextTransferAt time.Duration
+	minDelay       time.Duration
 	// decodingTime is the work since the last measurement of the queue time.
 	decodingTime time.Duration
 }
@@ -44,12 +44,15 @@ func newThrottle(env *environment.Environment) *throttle {
 
 // admitSpan calls fetch once the window and the repair rate allow byteCount more bytes.
 func (t *throttle) admitSpan(byteCount uint64, fetch func(release func())) {
-	t.window.acquireWeight(byteCount, func(release func()) {
-		now := t.env.Scheduler.GetElapsed()
-		startAt := max(t.nextSpanAt, now)
-		t.nextSpanAt = startAt + environment.GetTransferTime(byteCount, t.env.RepairRate)
-		t.env.Scheduler.RunAfter(startAt-now, func() { fetch(release) })
-	})
+	t.window.acquireWeight(byteCount, func(release func()) { t.admitTransfer(byteCount, func() { fetch(release) }) })
+}
+
+// admitTransfer calls fetch once the repair rate allows byteCount more bytes.
+func (t *throttle) admitTransfer(byteCount uint64, fetch func()) {
+	now := t.env.Scheduler.GetElapsed()
+	startAt := max(t.nextTransferAt, now)
+	t.nextTransferAt = startAt + environment.GetTransferTime(byteCount, t.env.RepairRate)
+	t.env.Scheduler.RunAfter(startAt-now, fetch)
 }
 
 // resizeWindow takes the time in which a span of byteCount bytes has arrived.
