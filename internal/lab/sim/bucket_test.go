@@ -87,7 +87,8 @@ func (n *node) eraseBucket() {
 // listSegmentObjects leaves out the watermark, the anchors and the search index, which change with the log.
 func (n *node) listSegmentObjects() []string {
 	return slices.DeleteFunc(listFiles(n.bucket.files, bucketDirectory), func(name string) bool {
-		return path.Dir(path.Dir(name)) == bucketDirectory || strings.Contains(name, "/index-")
+		return path.Dir(path.Dir(name)) == bucketDirectory || strings.Contains(name, "/index-") ||
+			strings.Contains(name, "/digests-")
 	})
 }
 

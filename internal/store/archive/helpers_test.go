@@ -227,6 +227,14 @@ func TestHelperSendsNoRedactedShard(t *testing.T) {
 	}
 }
 
+func replaceBytes(data []byte, offset int, replacement []byte, truncates bool) []byte {
+	first := min(offset, len(data))
+	if end := first + len(replacement); !truncates && end < len(data) {
+		return slices.Concat(data[:first], replacement, data[end:])
+	}
+	return slices.Concat(data[:first], replacement)
+}
+
 // FuzzRebuiltPart makes all helpers replace the bytes of their responses from offset on with replacement.
 func FuzzRebuiltPart(f *testing.F) {
 	f.Add(uint16(0), []byte{}, true)
@@ -236,11 +244,7 @@ func FuzzRebuiltPart(f *testing.F) {
 		faults := map[int]helperFault{}
 		for helper := 1; helper < 7; helper++ {
 			faults[helper] = func(data []byte) ([]byte, time.Duration) {
-				first := min(int(offset), len(data))
-				if end := first + len(replacement); !truncates && end < len(data) {
-					return slices.Concat(data[:first], replacement, data[end:]), 0
-				}
-				return slices.Concat(data[:first], replacement), 0
+				return replaceBytes(data, int(offset), replacement, truncates), 0
 			}
 		}
 		c, _ := newHelpedCluster(t, 4, faults)

@@ -229,6 +229,35 @@ func (c *syntheticCluster) checkScrub() {
 	c.checkCount("reads of the peers in a pass of the scrub", peers.reads, 0.2)
 }
 
+// checkNewDisk has the validator verify the store that it has kept.
+func (c *syntheticCluster) checkNewDisk() {
+	c.runForAtLeast(20 * time.Second) // The inventory signs the digests that a restart has left unsigned.
+	c.replaceDisk()
+	own, peers := c.runUntil("the kept store is verified", c.areAllCounted)
+	if own.uploads > 0 || own.wholeReads < int(c.history.segmentCount) || peers.wholeReads > 0 {
+		c.t.Errorf("the requests are %+v, and %+v at the peers, expected only reads of the own objects", own, peers)
+	}
+	// The catalog's headers are coded across all stores.
+	c.checkCount("reads of the peers for a kept store", peers.reads, 0.2)
+}
+
+func (c *syntheticCluster) checkSingleLoss() {
+	lost, progress := c.history.segmentCount/2, c.services[0].GetProgress()
+	c.buckets[0].absent, progress.NextScrubbedSegment = format.NumberSet{format.MakeRangeOf(lost)}, lost
+	c.restartAll(progress)
+	var uncounted format.NumberSet
+	endTime := c.now + 3*time.Second
+	own, _ := c.runUntil("one lost object is rebuilt", func() bool {
+		uncounted = uncounted.AddRanges(c.services[0].repairer.GetUncountedSegments()...)
+		return c.now >= endTime
+	})
+	if !c.buckets[0].isIntact(0) || own.uploads != 1 || !uncounted.RemoveNumber(lost).IsEmpty() {
+		c.t.Errorf("the segments %v did not count, and %d were uploaded, expected only %d", uncounted, own.uploads, lost)
+	}
+	c.checkCount("reads besides the scrub's after one loss", own.reads-own.wholeReads, 0)
+	c.checkCount("listings after one loss", own.listings, 1.0/format.SegmentsPerDirectory)
+}
+
 // checkRetention drops the subtrees of the catalog as the ledger does: up to a legal hold, and then after its release.
 func (c *syntheticCluster) checkRetention() {
 	for _, retainedIndex := range []uint64{c.history.segmentCount / 10, c.history.segmentCount / 2} {
@@ -274,6 +303,8 @@ func TestThreeYearHistory(t *testing.T) {
 		c.checkLookups()
 		c.checkRebuild()
 		c.checkScrub()
+		c.checkNewDisk()
+		c.checkSingleLoss()
 		c.checkRetention()
 		peakBytes = append(peakBytes, c.peakBytes)
 	}

@@ -44,7 +44,11 @@ func (e *Environment) readDigests(segmentNumber uint64) (file, record []byte) {
 	if len(file) != digestFileBytes || !format.HasValidChecksum(file) {
 		file = make([]byte, digestFileBytes)
 	}
-	return file, file[segmentNumber%format.SegmentsPerDirectory*digestRecordBytes:][:digestRecordBytes]
+	return file, selectRecord(file, segmentNumber)
+}
+
+func selectRecord(records []byte, segmentNumber uint64) []byte {
+	return records[segmentNumber%format.SegmentsPerDirectory*digestRecordBytes:][:digestRecordBytes]
 }
 
 // CompareDigest ignores the record of another build of the segment.
@@ -62,6 +66,7 @@ func (e *Environment) HasDigest(segment *pb.Segment) bool {
 func (e *Environment) RecordDigest(digest ObjectDigest) {
 	e.digestMutex.Lock()
 	defer e.digestMutex.Unlock()
+	defer e.OutdatedDigests.AddDirectory(digest.segmentNumber / format.SegmentsPerDirectory)
 	file, record := e.readDigests(digest.segmentNumber)
 	if bytes.Equal(record, digest.record[:]) {
 		return
@@ -73,7 +78,8 @@ func (e *Environment) RecordDigest(digest ObjectDigest) {
 	}
 }
 
-// DeleteDigests deletes the file that has segmentNumber. A remaining one only takes space.
+// DeleteDigests deletes the file and the signed object that have segmentNumber. A remaining one only takes space.
 func (e *Environment) DeleteDigests(segmentNumber uint64) {
 	_ = e.Store.GetRationaleSpool().Delete(formatDigestKey(segmentNumber))
+	_ = e.Bucket.Delete(e.FormatSignedDigestsKey(segmentNumber / format.SegmentsPerDirectory))
 }

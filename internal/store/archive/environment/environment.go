@@ -29,7 +29,8 @@ type Environment struct {
 	coders             sync.Map // from [2]int{shard count, data shard count} to *erasure.Coder
 	Uploads            uploadTracker
 	// digestMutex orders the writes of RecordDigest.
-	digestMutex sync.Mutex
+	digestMutex     sync.Mutex
+	OutdatedDigests directoryQueue
 	// BucketAnswerCount counts the reads of objects that returned data or proved a loss.
 	BucketAnswerCount atomic.Uint64
 }

@@ -14,6 +14,11 @@ var AllNumbers = NumberRange{0, math.MaxUint64}
 // MakeRangeOf returns the range that contains only number.
 func MakeRangeOf(number uint64) NumberRange { return NumberRange{number, number + 1} }
 
+// MakeDirectoryRange returns the segments of the directory with the given number.
+func MakeDirectoryRange(directory uint64) NumberRange {
+	return NumberRange{directory * SegmentsPerDirectory, (directory + 1) * SegmentsPerDirectory}
+}
+
 func DecodeRange(encoded *pb.IndexRange) NumberRange {
 	return NumberRange{encoded.GetFirst(), encoded.GetEnd()}
 }
@@ -21,6 +26,8 @@ func DecodeRange(encoded *pb.IndexRange) NumberRange {
 func (r NumberRange) Encode() *pb.IndexRange { return &pb.IndexRange{First: r.First, End: r.End} }
 
 func (r NumberRange) IsEmpty() bool { return r.First >= r.End }
+
+func (r NumberRange) CountNumbers() uint64 { return r.End - min(r.First, r.End) }
 
 func (r NumberRange) Contains(value uint64) bool { return r.First <= value && value < r.End }
 

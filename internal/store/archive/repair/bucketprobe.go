@@ -40,11 +40,12 @@ func (p *probe) addRebuilt(number uint64) {
 
 func (r *reconciler) recheckSegment(number uint64, done func(time.Duration)) {
 	r.inspector.checkTrailer(number, func(_ *pb.Segment, err error) {
-		if r.Probe.superseded = r.Probe.superseded.RemoveNumber(number); objectstore.IsLoss(err) {
+		if objectstore.IsLoss(err) {
 			r.reportLoss(number, err)
 		} else if err != nil {
 			r.markUnchecked(format.MakeRangeOf(number))
 		}
+		r.Probe.superseded = r.Probe.superseded.RemoveNumber(number)
 		done(getRetryPause(err))
 	})
 }

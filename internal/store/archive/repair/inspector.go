@@ -57,7 +57,12 @@ func (i *inspector) inspectObject(number uint64, inspect func(*pb.Segment, forma
 			done(nil, err)
 			return
 		}
-		i.runRead(number, func() error { return inspect(segment, layout) }, func(err error) { done(segment, err) })
+		i.runRead(number, func() error { return inspect(segment, layout) }, func(err error) {
+			if objectstore.IsLoss(err) {
+				err = fmt.Errorf("%s: %w", i.env.FormatOwnKey(segment), err)
+			}
+			done(segment, err)
+		})
 	})
 }
 
@@ -93,15 +98,16 @@ func (i *inspector) loadObject(segment *pb.Segment, layout format.Layout) (objec
 }
 
 // listObjects passes done the segments in the directory of number that have a key with this validator's shard index in any
-// earlier code. Only a segment's record has the exact key, so a listing proves no object.
+// code. Only a segment's record has the exact key, so a listing proves no object.
 func (i *inspector) listObjects(number uint64, done func(format.NumberSet, error)) {
 	var listed format.NumberSet
 	i.runRead(number, func() error {
 		keys, err := i.env.Bucket.List(format.FormatDirectoryKey(i.env.Log.ID, number))
+		sizes := append(slices.Clip(i.env.Log.Membership.GetEarlierSizes()), uint32(i.env.Log.Committee.GetSize()))
 		var numbers []uint64
 		for _, key := range keys {
 			keyNumber, shardIndex, isObject := format.ParseObjectKey(key)
-			if isObject && slices.ContainsFunc(i.env.Log.Membership.GetEarlierSizes(), func(size uint32) bool { return environment.GetShardIndex(i.env.Self, size) == shardIndex }) {
+			if isObject && slices.ContainsFunc(sizes, func(size uint32) bool { return environment.GetShardIndex(i.env.Self, size) == shardIndex }) {
 				numbers = append(numbers, keyNumber)
 			}
 		}

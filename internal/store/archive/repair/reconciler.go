@@ -29,7 +29,7 @@ const (
 //	damaged     is absent, or failed a read  missing      read it, and else rebuild it     unverified or held
 //	unchecked   may be absent                missing      read its trailer, or list it     any other
 //	unverified  is inherited or unrecorded   unverified   prove it, and else rebuild it    held or damaged
-//	held        is intact as far as known    redundancy   probe, scrub and suspects        damaged or unchecked
+//	held        is intact as far as known    redundancy   probe, scrub, suspects, listing  damaged or unchecked
 //
 // A failed operation leaves the state as it is, and the next pass repeats it.
 //
@@ -59,6 +59,7 @@ type reconciler struct {
 	rebuild, verification *task
 	Probe                 probe
 	Scrub                 scrub
+	inventory             inventory
 	suspects              suspectQueue
 	matches               digestMatches
 	firstUnprunedNumber   uint64
@@ -84,6 +85,7 @@ func newReconciler(restorer *restorer, verifier *verifier, progress *pb.ArchiveP
 	r.Scrub = scrub{task: task{startOperation: r.scrubNextSegment, slotCount: 1}, nextNumber: progress.GetNextScrubbedSegment()}
 	r.rebuild = r.newSweep(0, func() format.NumberSet { return r.damaged }, r.rebuildSegment)
 	r.verification = r.newSweep(MaxActiveVerifications, r.getUnverified, r.verifySegment)
+	publisher := &digestPublisher{env: env, losses: restorer.losses}
 	r.tasks = []*task{
 		{startOperation: r.pruneDirectory, slotCount: 1},
 		&r.Probe.task,
@@ -94,6 +96,8 @@ func newReconciler(restorer *restorer, verifier *verifier, progress *pb.ArchiveP
 		r.newSweep(1, func() format.NumberSet { return restorer.losses.zeroFilledSegments.Subtract(r.GetMissing()) }, r.refillSegment),
 		&r.Scrub.task,
 		{startOperation: r.checkNextSuspect, slotCount: 1},
+		{startOperation: r.listNextDirectory, slotCount: maxActiveListings},
+		{startOperation: publisher.publishDigests, slotCount: 1},
 	}
 	return r
 }
@@ -184,15 +188,6 @@ func (r *reconciler) markUnchecked(numbers ...format.NumberRange) {
 func (r *reconciler) markDamaged(numbers ...format.NumberRange) {
 	r.damaged = r.damaged.AddRanges(numbers...).LimitRanges(maxSetRanges)
 	r.unchecked = r.unchecked.Subtract(r.damaged)
-}
-
-// reportLoss takes a segment whose object has disappeared. Any other may have too.
-func (r *reconciler) reportLoss(number uint64, cause error) {
-	if r.getPresent().Contains(number) {
-		r.env.Logger.Error("the object store has lost data; checking all objects", "segment", number, "error", cause)
-		r.invalidateChecks()
-	}
-	r.markDamaged(format.MakeRangeOf(number))
 }
 
 // invalidateChecks also voids the proofs of inherited objects, because a rollback can restore what a predecessor wrote.
@@ -303,11 +298,17 @@ func (r *reconciler) markVerified(number, lossCount uint64) {
 	}
 }
 
-// verifySegment reads at the rate of the scrub.
+// verifySegment reads at the rate of the scrub, or by default at confirmationRate while it needs no peer.
 func (r *reconciler) verifySegment(number uint64, done func(time.Duration)) {
-	lossCount := r.BucketLosses.Count
+	lossCount, proofCount := r.BucketLosses.Count, r.verifier.proofCount
 	r.verifier.proveObject(number, func(segment *pb.Segment, err error) {
-		r.paceTask(r.verification, segment, 1)
+		r.paceTask(r.verification, segment, func(size uint64) time.Duration {
+			period := GetScrubPeriod(r.env.Options, size, r.getStoredSegments().CountNumbers())
+			if r.env.ScrubRate == 0 && err == nil && proofCount == r.verifier.proofCount {
+				return min(period, environment.GetTransferTime(size, confirmationRate))
+			}
+			return period
+		})
 		finish := func(err error) { done(getRetryPause(err)) }
 		switch {
 		case err == nil:

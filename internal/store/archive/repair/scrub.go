@@ -47,11 +47,13 @@ func (r *reconciler) scrubSegment(number uint64, done func(time.Duration)) {
 		if s.attemptCount++; segment != nil || s.attemptCount >= maxScrubAttempts {
 			s.nextNumber, s.attemptCount = number+1, 0
 		}
-		readCount := 1
+		readCount := uint64(1)
 		if r.verifier.ownProofCount > proofCount { // After an upgrade, all validators need proofs at once.
-			readCount += r.env.Log.Committee.GetFaultTolerance() + 1 + r.env.Log.ByzantineCount
+			readCount += uint64(r.env.Log.Committee.GetFaultTolerance() + 1 + r.env.Log.ByzantineCount)
 		}
-		r.paceTask(&s.task, segment, readCount)
+		r.paceTask(&s.task, segment, func(size uint64) time.Duration {
+			return GetScrubPeriod(r.env.Options, readCount*size, r.getStoredSegments().CountNumbers())
+		})
 		done(getRetryPause(err))
 	})
 }
@@ -75,12 +77,10 @@ func (r *reconciler) checkDigest(number uint64, done func(*pb.Segment, error)) {
 	})
 }
 
-// paceTask limits t to the rate of the scrub. segment is nil, or the one that readCount validators have read for it.
-func (r *reconciler) paceTask(t *task, segment *pb.Segment, readCount int) {
+// paceTask delays t by the result of getPeriod for the size of an object that it has read. segment may be nil.
+func (r *reconciler) paceTask(t *task, segment *pb.Segment, getPeriod func(size uint64) time.Duration) {
 	if layout, err := r.env.GetLayout(segment); err == nil {
-		stored := r.getStoredSegments()
-		period := GetScrubPeriod(r.env.Options, uint64(readCount)*layout.GetRowsSize(segment), max(stored.End, stored.First+1)-stored.First)
-		t.DueAt = max(t.DueAt, r.env.Scheduler.GetElapsed()-maxScrubLag) + period
+		t.DueAt = max(t.DueAt, r.env.Scheduler.GetElapsed()-maxScrubLag) + getPeriod(layout.GetRowsSize(segment))
 	}
 }
 
@@ -89,5 +89,5 @@ func GetScrubPeriod(o environment.Options, size, objectCount uint64) time.Durati
 	if o.ScrubRate > 0 {
 		return environment.GetTransferTime(size, o.ScrubRate)
 	}
-	return min(environment.GetTransferTime(size, MinScrubRate), maxScrubPassTime/time.Duration(objectCount))
+	return min(environment.GetTransferTime(size, MinScrubRate), maxScrubPassTime/time.Duration(max(objectCount, 1)))
 }

@@ -45,14 +45,16 @@ type verifier struct {
 	firstOwnEpoch uint64
 	// The segments below inheritedEnd are known to be inherited.
 	inheritedEnd uint64
-	// ownProofCount counts the proofs of segments that are not inherited.
-	ownProofCount uint64
+	// proofCount counts the proofs with peers, and ownProofCount those of segments that are not inherited.
+	proofCount, ownProofCount uint64
 }
 
 func newVerifier(inspector *inspector, fetcher *read.Fetcher, availability *shardAvailability) *verifier {
 	env := inspector.env
 	return &verifier{env: env, inspector: inspector, fetcher: fetcher, availability: availability, secrets: rand.NewChaCha8(env.SecretSeed), firstOwnEpoch: env.FindFirstOwnEpoch()}
 }
+
+func (v *verifier) hasInherited() bool { return v.firstOwnEpoch > genesis.Epoch }
 
 // isInherited also raises inheritedEnd.
 func (v *verifier) isInherited(segment *pb.Segment) bool {
@@ -62,13 +64,15 @@ func (v *verifier) isInherited(segment *pb.Segment) bool {
 	return segment.GetNumber() < v.inheritedEnd
 }
 
-// proveObject is inspector.checkObject, and for an object without a recorded digest also passes done an error unless it is proven.
+// proveObject is inspector.checkObject, and for an object without a recorded or signed digest also passes done an error unless it is proven.
 // It records the digest of an object that passes, so that later calls need no peer.
 func (v *verifier) proveObject(number uint64, done func(*pb.Segment, error)) {
 	var unproven *unprovenObject
 	v.inspector.inspectObject(number, func(segment *pb.Segment, layout format.Layout) error {
 		object, unrecorded, err := v.inspector.loadObject(segment, layout)
-		if unrecorded != nil {
+		if unrecorded != nil && v.env.IsDigestSigned(*unrecorded) {
+			v.env.RecordDigest(*unrecorded)
+		} else if unrecorded != nil {
 			unproven = &unprovenObject{segment, layout, object, *unrecorded}
 		}
 		return err
@@ -77,7 +81,7 @@ func (v *verifier) proveObject(number uint64, done func(*pb.Segment, error)) {
 			done(segment, err)
 			return
 		}
-		if !v.isInherited(segment) {
+		if v.proofCount++; !v.isInherited(segment) {
 			v.ownProofCount++
 		}
 		read.Run(v.inspector.readers, func(r *read.Reader) (*pb.SegmentHeader, error) { return r.LoadHeader(segment) }, func(header *pb.SegmentHeader, err error) {
