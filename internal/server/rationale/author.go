@@ -59,6 +59,7 @@ type Author struct {
 	hasEnteredTerm  bool
 	// proposedHeight is that of the latest proposed block. cutHeight is its value at the latest batch with votes.
 	proposedHeight, cutHeight uint64
+	interval                  batchInterval
 	// No busy author cuts a batch within cutDelay of cutAt, the time of the latest one with votes.
 	cutAt, cutDelay time.Duration
 	// isQueueNext reserves the next ballot for the queue, which would otherwise starve under load.

@@ -2,6 +2,7 @@ package rationale
 
 import (
 	"iter"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
@@ -41,6 +42,8 @@ type Config struct {
 	Outbox Outbox
 	// HasUnfinalizedContent reports whether the leader will propose another block without an idle interval.
 	HasUnfinalizedContent func() bool
+	// GetRoundTrip, if not nil, returns the network's round-trip time to a peer, or 0.
+	GetRoundTrip func(peer int) time.Duration
 	// InlinesSmallCuts puts the few texts of a light load into the ballot instead of a batch.
 	InlinesSmallCuts bool
 }

@@ -15,18 +15,10 @@ const (
 	// maxInlineQuotaBytes is the usage of the block quota from which no text goes inline.
 	// The remainder is for the ballots in flight and for statements.
 	maxInlineQuotaBytes = 3 << 20
-	// validatorsPerIntervalBlock is the number of validators for which the interval of batches grows by one block.
-	validatorsPerIntervalBlock = 32
 	// Beside a slow judge, a vote may wait for its batch for a part of the judge's time, up to maxCutDelay.
 	// Each batch costs a message and a stored shard at every validator.
 	judgeTimeDivisor, maxCutDelay = 8, 100 * time.Millisecond
 )
-
-// GetBatchInterval returns the number of blocks from one batch of a busy author to its next. All authors cut theirs
-// with the votes on the blocks whose heights are multiples of it, because a decision waits for its slowest voter.
-func GetBatchInterval(validatorCount int) uint64 {
-	return uint64(max(validatorCount/validatorsPerIntervalBlock, 1))
-}
 
 // Selection gathers the texts of one ballot.
 type Selection struct {
@@ -58,7 +50,7 @@ func (a *Author) SetJudgeTime(judgeTime time.Duration) {
 
 // isCutDue also holds for the first batch of an interval, so a light load never waits.
 func (a *Author) isCutDue() bool {
-	interval := GetBatchInterval(a.config.Log.Committee.GetSize())
+	interval := a.interval.getBlockCount(a.config)
 	isCutHeight := a.proposedHeight%interval == 0 || a.proposedHeight/interval != a.cutHeight/interval
 	return isCutHeight && a.config.GetElapsed() >= a.cutAt+a.cutDelay || !a.config.HasUnfinalizedContent()
 }

@@ -18,6 +18,7 @@ func (r *Replica) connectRationales() {
 	config := rationale.Config{
 		Environment: r.environment, Ledger: r.speculative, Syncer: r.syncer, Outbox: r.outbox,
 		HasUnfinalizedContent: r.HasUnfinalizedContent, InlinesSmallCuts: r.config.InlinesSmallCuts,
+		GetRoundTrip: r.config.GetRoundTrip,
 	}
 	r.rationales.holder = rationale.NewHolder(config)
 	r.rationales.author = rationale.NewAuthor(config, r.rationales.holder)
