@@ -13,7 +13,7 @@ import (
 
 // RulesID names the rules and the decoders of this package, so that a validator can tell whether a client has already
 // run the same scan. TestRulesIDCoversTheSources fails with the new value after each change of them.
-const RulesID = "4f389d0a08371f10"
+const RulesID = "f7d6aa84104f3084"
 
 // ErrSecret is in the error for a message that holds a secret, or content that cannot be scanned.
 var ErrSecret = errors.New("secrets must not enter the log")

@@ -1,6 +1,7 @@
 package secrets
 
 import (
+	"bytes"
 	"cmp"
 	_ "embed"
 	"fmt"
@@ -65,6 +66,8 @@ type rule struct {
 type prefilter struct {
 	// Regex, if set, matches a part of it. It starts with a literal, which is fast to find.
 	Regex *lazyPattern
+	// AnyOf, if not empty, has a part of it.
+	AnyOf []string
 	// RunLength, if not 0, is the exact length of a run of base64 symbols in it.
 	RunLength int
 	// MaxBytes, if not 0, exceeds its length. It then contains the keyword.
@@ -72,6 +75,9 @@ type prefilter struct {
 }
 
 func (p prefilter) mayMatch(text []byte) bool {
+	if len(p.AnyOf) > 0 {
+		return slices.ContainsFunc(p.AnyOf, func(part string) bool { return bytes.Contains(text, []byte(part)) })
+	}
 	if p.RunLength == 0 {
 		return p.Regex == nil || p.Regex.load().Match(text)
 	}
@@ -111,7 +117,9 @@ var loadRuleSet = sync.OnceValue(func() *ruleSet {
 		}
 		for _, r := range config.Rules {
 			r.Allowlists = slices.Concat(r.Allowlists, additionsByID[r.ID].Allowlists, []allowlist{config.Allowlist})
-			r.Prefilter = cmp.Or(r.Prefilter, additionsByID[r.ID].Prefilter)
+			if addition, isFound := additionsByID[r.ID]; isFound {
+				r.Prefilter = addition.Prefilter
+			}
 			if r.Regex == nil || slices.Contains(replacedRuleIDs, r.ID) {
 				additionsByID[r.ID] = *r
 				continue

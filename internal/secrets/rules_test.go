@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -188,4 +189,20 @@ func TestOnlyAnUnquotedStackPasswordIsAnExpression(t *testing.T) {
 		checkFindings(t, isSecret, `{"ParameterKey": "DBPassword", "ParameterValue": `+value+`}`)
 	}
 	checkFindings(t, false, `{"ParameterKey": "SecretNameForDBPassword", "ParameterValue": "orders-db-password"}`)
+}
+
+func TestEachTerraformObjectPassesItsPrefilter(t *testing.T) {
+	t.Parallel()
+	for _, text := range []string{
+		`"terraform_version": "1.11.4", "serial"`, `"actions": ["read"], "before":`, `"actions": ["read"], "after":`,
+		`"schema_version": 0, "values": {`, `"provider": "provider["`, `"sensitive": true, "value":`,
+		`"type": "string", "sensitive": true`,
+	} {
+		for _, r := range slices.Concat(loadRuleSet().rulesByKeyword...) {
+			if r.ID == "terraform-object" && !(r.Regex.load().MatchString(text) && r.Prefilter.mayMatch([]byte(text))) {
+				t.Errorf("%q does not match both the rule and its prefilter", text)
+			}
+		}
+		checkFindings(t, true, text)
+	}
 }
