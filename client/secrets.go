@@ -65,13 +65,40 @@ func (p *pool) scanInTurn(ctx context.Context, request Request, ingress *endpoin
 	}
 	ingress.scanSlots <- struct{}{}
 	p.scanSlots <- struct{}{}
-	err := request.scanWithLimit(ctx, 4*smallUploadBytes, 1)
+	err := request.scanInSlot(ctx)
 	<-p.scanSlots
 	<-ingress.scanSlots
 	if errors.Is(err, secrets.ErrWorkLimit) {
 		return request.scanForSecrets(ctx)
 	}
 	return err
+}
+
+// scanInSlot bounds the time for which a scan holds a slot.
+func (r Request) scanInSlot(ctx context.Context) error {
+	return r.scanWithLimit(ctx, 4*smallUploadBytes, 1)
+}
+
+// scanBeforeFirstHint uses the CPUs while a new client connects, and so cannot yet divide a burst among ingresses.
+// It returns true only if it has scanned request, and found no secret.
+func (p *pool) scanBeforeFirstHint(ctx context.Context, request Request) (isClean bool) {
+	current := p.current.Load()
+	if !current.isSteered() || request.Bundle.GetSize() > smallUploadBytes {
+		return false
+	}
+	p.startDiscovery(ctx, current)
+	select {
+	case <-current.steering.hasHint:
+		return false
+	default:
+	}
+	select {
+	case <-current.steering.hasHint:
+		return false
+	case p.scanSlots <- struct{}{}:
+		defer func() { <-p.scanSlots }()
+		return request.scanInSlot(ctx) == nil
+	}
 }
 
 // findDecisionIfSecret returns nil, nil if request may be sent. An earlier version of the scan may have admitted one that may not.

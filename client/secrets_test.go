@@ -2,8 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"strconv"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -60,4 +64,27 @@ func TestSubmissionReportsItsScan(t *testing.T) {
 		return honest()
 	})
 	require.Value(c.Submit(newContext(t, testTimeout), newRequest("a")))
+}
+
+func TestNewClientScansWhileItAwaitsItsFirstHint(t *testing.T) {
+	t.Parallel()
+	getFixture()
+	synctest.Test(t, func(t *testing.T) {
+		delayAnswer := func(_ context.Context, _ any, honest func() (any, error)) (any, error) {
+			time.Sleep(time.Millisecond)
+			return honest()
+		}
+		c, validators := newSteeredInProcessCluster(slices.Repeat([]behavior{delayAnswer}, 4)...)
+		ctx, request := newContext(t, testTimeout), newRequest("resource")
+		if !c.pool.scanBeforeFirstHint(ctx, request) {
+			t.Error("a new client has not scanned a clean request before its hint")
+		}
+		request.Bundle = require.Value(bundle.New([]bundle.Item{{Name: "a", Kind: "note", Content: []byte(examplePassword)}}))
+		if _, err := c.Submit(ctx, request); !errors.Is(err, ErrSecret) || countSubmits(validators) != 0 {
+			t.Errorf("error is %v after %d uploads, expected ErrSecret and none", err, countSubmits(validators))
+		}
+		if c.pool.scanBeforeFirstHint(ctx, newRequest("later")) {
+			t.Error("a client with a hint has scanned before selecting its ingress")
+		}
+	})
 }

@@ -187,10 +187,12 @@ func (p *pool) rankStandby(target *endpoint) int {
 // standbyRank exceeds the ranks of the working set.
 const standbyRank = 2
 
+func (e *epochEndpoints) isSteered() bool { return len(e.byValidator) > minWorkingSetSize }
+
 // acquireIngress returns the endpoint for the first request of a submission. The caller must call releaseIngress.
 func (p *pool) acquireIngress(ctx context.Context) *endpoint {
 	current := p.current.Load()
-	isSteered := len(current.byValidator) > minWorkingSetSize
+	isSteered := current.isSteered()
 	if isSteered {
 		p.startDiscovery(ctx, current)
 		waitForClose(ctx, current.steering.hasSource, baseHedgeDelay)

@@ -118,6 +118,7 @@ func (c *Client) submitRequest(ctx context.Context, request Request, detach bool
 	if err := c.checkKeyTime(s.proposal.GetIdempotencyKey()); err != nil {
 		return signing.Digest{}, nil, err
 	}
+	isScanned := c.pool.scanBeforeFirstHint(ctx, request)
 	ingress := c.pool.acquireIngress(ctx)
 	s.ingress.Store(ingress)
 	defer s.releaseIngress()
@@ -137,7 +138,7 @@ func (c *Client) submitRequest(ctx context.Context, request Request, detach bool
 	}
 	var decision *verify.Decision
 	// Callers repeat the requests that are late, so further scans would add load exactly when CPU time is short.
-	if !c.pool.calls.hasCall(s.proposalID) {
+	if !isScanned && !c.pool.calls.hasCall(s.proposalID) {
 		decision, err = c.findDecisionIfSecret(ctx, request, ingress)
 	}
 	switch {
