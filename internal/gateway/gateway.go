@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/pilgrim-cloud/declog/internal/net/connlimit"
 )
 
 const (
@@ -96,20 +98,24 @@ func (g *Gateway) Serve(ctx context.Context, onReady func(urls []string)) error 
 	if err != nil {
 		return err
 	}
+	server := &http.Server{
+		Handler: g.routes, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(g.pipeline.logger.Handler(), slog.LevelWarn),
+	}
+	limited, err := connlimit.LimitService(server, listener)
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	scheme := "http"
 	if g.tlsConfig != nil {
-		scheme, listener = "https", tls.NewListener(listener, g.tlsConfig)
+		scheme, limited = "https", tls.NewListener(limited, g.tlsConfig)
 	}
 	var urls []string
 	for _, path := range g.paths {
 		urls = append(urls, scheme+"://"+listener.Addr().String()+path)
 	}
-	server := &http.Server{
-		Handler: g.routes, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(g.pipeline.logger.Handler(), slog.LevelWarn),
-	}
 	failure := make(chan error, 1)
-	go func() { failure <- server.Serve(listener) }()
+	go func() { failure <- server.Serve(limited) }()
 	onReady(urls)
 	select {
 	case err = <-failure:

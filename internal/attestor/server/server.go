@@ -21,6 +21,7 @@ import (
 	"github.com/pilgrim-cloud/declog/attestor"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/attestor/source"
+	"github.com/pilgrim-cloud/declog/internal/net/connlimit"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -96,6 +97,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			}
 			handler.ServeHTTP(response, request.WithContext(context.WithValue(request.Context(), connectionKey{}, request.TLS)))
 		}), maxRequestBytes),
+	}
+	if listener, err = connlimit.LimitService(server, listener); err != nil {
+		return err
 	}
 	failures := make(chan error, 1)
 	go func() { failures <- server.ServeTLS(listener, "", "") }()

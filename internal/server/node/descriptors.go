@@ -1,10 +1,8 @@
 package node
 
 import (
-	"fmt"
 	"net"
 	"net/http"
-	"syscall"
 
 	"github.com/pilgrim-cloud/declog/internal/net/connlimit"
 )
@@ -28,14 +26,6 @@ func getMaxAPIConnections(descriptorLimit uint64, memoryBudgetBytes int64) int {
 		maxCount = min(maxCount, memoryBudgetBytes/budgetBytesPerConnection)
 	}
 	return int(max(maxCount, minAPIConnections))
-}
-
-func getDescriptorLimit() (uint64, error) {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return 0, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
-	}
-	return limit.Cur, nil
 }
 
 // limitAuxiliaryServer sets the ConnState of server, and returns the listener for it.

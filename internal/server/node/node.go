@@ -20,6 +20,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/clock"
+	"github.com/pilgrim-cloud/declog/internal/net/connlimit"
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
 	"github.com/pilgrim-cloud/declog/internal/protocol/probe"
 	"github.com/pilgrim-cloud/declog/internal/server/api"
@@ -247,7 +248,7 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 	n.escalations = escalations.Open(escalations.Config{
 		LogID: log.ID, Directory: storage.NewObjectDirectory(fileSystem, config.DataDirectory), IsReadOnly: config.IsReadOnly, Logger: n.logger,
 	})
-	descriptorLimit, err := getDescriptorLimit()
+	descriptorLimit, err := connlimit.GetDescriptorLimit()
 	if err != nil {
 		return nil, err
 	}
