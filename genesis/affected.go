@@ -31,10 +31,11 @@ func ListKubernetesNames(change *pb.Change) []string {
 	return listNames(change, "kubernetes.affects")
 }
 
-// IsCreation reports whether the member terraform.operations of the change's content has "create".
-// That includes a replacement.
-func IsCreation(change *pb.Change) bool {
-	return gjson.Get(change.GetContent(), `terraform.operations.#(=="create")`).Exists()
+// MayCreateName reports whether the member terraform.operations of the change's content has "create" or "update".
+// An update can rename its object or add an inline one, and its plan has only the old identifier.
+func MayCreateName(change *pb.Change) bool {
+	operations := gjson.Get(change.GetContent(), "terraform.operations")
+	return operations.Get(`#(=="create")`).Exists() || operations.Get(`#(=="update")`).Exists()
 }
 
 func listNames(change *pb.Change, path string) (names []string) {

@@ -7,7 +7,8 @@ import (
 )
 
 // ExistenceDependency, in depends_on, states that the item's other dependencies exist, and that the item rests on the
-// absence of nothing in them. Without it, every approved Terraform creation outdates an item that has a dependency.
+// absence of nothing in them. Without it, every approved Terraform creation or update outdates an item
+// that has a dependency.
 const ExistenceDependency = "#exists"
 
 // describedDependencies has, by item kind, the template in depends_on of a shipped policy. A record of that kind

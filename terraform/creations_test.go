@@ -11,7 +11,7 @@ import (
 func TestLedgerRecognizesEveryCreation(t *testing.T) {
 	for _, resourceType := range []string{"aws_sns_topic", "aws_ecs_cluster", "google_pubsub_topic"} {
 		change := mapLastChange(formatCreation(resourceType, `"name":"alerts"`, `"arn":true`))
-		if !genesis.IsCreation(change.Change) {
+		if !genesis.MayCreateName(change.Change) {
 			t.Errorf("the content %s is not that of a creation", change.GetContent())
 		}
 		affects := getDescription(change, "affects")
@@ -19,8 +19,8 @@ func TestLedgerRecognizesEveryCreation(t *testing.T) {
 			t.Errorf("the creation of a topic affects only %s", affects)
 		}
 	}
-	change := mapLastChange(formatUpdate("aws_ecs_cluster", `"name":"a"`, `"name":"b"`))
-	if genesis.IsCreation(change.Change) {
-		t.Errorf("the content %s is that of a creation", change.GetContent())
+	change := mapLastChange(formatUpdate("aws_db_instance", `"identifier":"a"`, `"identifier":"b"`))
+	if !genesis.MayCreateName(change.Change) {
+		t.Errorf("the content %s of a renaming creates no name", change.GetContent())
 	}
 }

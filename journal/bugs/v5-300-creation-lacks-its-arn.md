@@ -21,3 +21,7 @@ The tests are `TestCreationOutdatesEvidenceThatDoesNotStateExistence` in the led
 
 **A model that tested the Terraform fixes disputed that the protocol must change.** It noted that one row fixes topics, which was added. It also proposed that `attest` adds the last segment of an ARN as a further dependency, and that a creation writes that key to `terraform.affects`.
 That was not tried. It covers only evidence from the new `attest`, and objects of any type and account that share a name would outdate each other's evidence.
+
+**A model that did not write the fix got past it with a renaming.** `declog plan` of an update of `aws_db_instance` from the identifier `old` to `new` affects only the old ARN, and an update wrote no key. The ledger's own test showed that evidence of an absence then passes.
+An approved update now writes the key too, because no table says which updates rename an object or add an inline one. The cost is that it outdates all evidence without the statement. A deletion still writes none.
+A creation that the judges commit writes only the names that its attestations have, like every committed change. Otherwise any proposer could outdate the evidence of others.

@@ -12,3 +12,6 @@ The retry of a call that operators have denied [left such a commit too](v5-474-d
 **Remainder.** A proposal of an earlier gateway has no execution ID, so its commit can be claimed as before, for one execution window after the upgrade. A denial of such a proposal marks no ID either.
 
 **Tests.** `TestLateRetryLeavesNoCommitForAnotherExecutor` and its neighbors in the gateway, and `executionids_test.go` in the ledger.
+
+**A model that did not write the fix tried to get past it** with signed claims against the ledger, not with processes. It tried a grant without an authorization before the commit, each result and the expiry of a foreign grant before a second commit, and an exclusive and a foreign claim in one block, in both orders.
+No second claim was granted. The inputs are in `foreignclaims_test.go`.

@@ -33,7 +33,12 @@ A connection has no key before its handshake. Those are grouped by host, keep a 
 
 ## What it does not cover
 
-Silent connections slow the acceptance of others to the limit per 0.5 s, which is 32,768 a second by default. The monitoring port has a small limit: after a burst of 1,100 incomplete requests, `/livez` [took 16.9 s](../measurements/checks-of-the-fixes-0.6.md), which can fail a liveness probe. The listeners of the gateway and the attestor have no limit.
+Silent connections slow the acceptance of others to the limit per 0.5 s, which is 32,768 a second by default. The monitoring port has a small limit: after a burst of 1,100 incomplete requests, `/livez` [took 16.9 s](../measurements/checks-of-the-fixes-0.6.md), which can fail a liveness probe.
+
+## The gateway and the attestor
+
+Both got the same listener later, with a quarter of their descriptors and at most 16,384 connections. An attestor with 200 descriptors and 250 silent connections had completed no handshake in 6 s. It now completed one in 2.5 s, with 59 open descriptors.
+The gateway was not run that way. Its callers count by host unless they have an Ed25519 certificate, so those behind one proxy share an owner.
 
 ## Cost
 

@@ -56,7 +56,7 @@ OpenTofu 1.11 and the AWS provider 6.46 planned 29 configurations against a loca
 - `verify` exits with 11 for the waived commit of the saved cluster of 0.4, as a receipt, as a full certificate and with `--json`. The flag gives 0. `get` and `explain` exit with 0, and say that no signature proves the waiver. `cli.js` also gives 11 and 0. The gate refused that commit for its age first.
 - That cluster's profile escalated a valid change, also after a suspension and a resumption.
 - A draw of 0.5 selected nothing, and the old command could make no new one. A wrong or missing secret was an error, and one with a BOM and CRLF gave the same sample. The log did not have the secret.
-- V5-490 was still open, and was not tried.
+- V5-490 was still open. The later attempts against it, V5-491 and V5-300 are in their files: [V5-490](../bugs/v5-490-undated-proposal-decided-twice.md), [V5-491](../bugs/v5-491-retry-leaves-second-commit.md), [V5-300](../bugs/v5-300-creation-lacks-its-arn.md).
 
 ### V6-8 and V6-9
 

@@ -10,9 +10,10 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// A plan does not know the identifier of an object that it creates, so the change cannot write that name.
+// A plan does not know the identifier of an object that it creates or renames, so the change cannot write that name.
 //
-// Invariant since version 6: every approved Terraform creation writes creationKey, and every dependency reads it unless
+// Invariant since version 6: every approved Terraform creation or update writes creationKey, and every dependency
+// reads it unless
 // its attestation has justification.ExistenceDependency. No creation can outdate a fact about an object that exists.
 
 var (
@@ -35,7 +36,7 @@ func (item *itemSummary) statesExistence() bool {
 
 // addCreationFacts follows addEvidence.
 func (f *footprint) addCreationFacts(change *pb.Change) {
-	f.isCreation = f.escalationEnd != 0 && genesis.IsCreation(change)
+	f.isCreation = f.escalationEnd != 0 && genesis.MayCreateName(change)
 	f.dependencies = slices.DeleteFunc(f.dependencies, func(d dependency) bool { return d.key == existenceFingerprint })
 }
 

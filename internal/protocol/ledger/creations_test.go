@@ -38,7 +38,9 @@ func TestCreationOutdatesEvidenceThatDoesNotStateExistence(t *testing.T) {
 		"existing":             {`"create"`, [][]string{{absentARN, "reader#public", exists}}, false},
 		"standing approval":    {`"create"`, [][]string{{justification.StandingDependency}}, false},
 		"no dependency":        {`"create"`, [][]string{nil}, false},
-		"update":               {`"update"`, [][]string{{absentARN}}, false},
+		"update":               {`"update"`, [][]string{{absentARN}}, true},
+		"update, existing":     {`"update"`, [][]string{{absentARN, exists}}, false},
+		"deletion":             {`"delete"`, [][]string{{absentARN}}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newClaimHarness(t)
