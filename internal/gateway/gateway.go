@@ -16,8 +16,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-
-	"github.com/pilgrim-cloud/declog/internal/net/connlimit"
 )
 
 const (
@@ -29,6 +27,9 @@ const (
 
 // Gateway is one instance. Call Connect, then Serve, and always Close.
 type Gateway struct {
+	// LimitListener, if not nil, returns the listener on which Serve runs its server.
+	LimitListener func(*http.Server, net.Listener) (net.Listener, error)
+
 	config        Config
 	pipeline      *pipeline
 	authenticator *authenticator
@@ -102,9 +103,11 @@ func (g *Gateway) Serve(ctx context.Context, onReady func(urls []string)) error 
 		Handler: g.routes, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(g.pipeline.logger.Handler(), slog.LevelWarn),
 	}
-	limited, err := connlimit.LimitService(server, listener)
-	if err != nil {
-		return errors.Join(err, listener.Close())
+	limited := listener
+	if g.LimitListener != nil {
+		if limited, err = g.LimitListener(server, listener); err != nil {
+			return errors.Join(err, listener.Close())
+		}
 	}
 	scheme := "http"
 	if g.tlsConfig != nil {

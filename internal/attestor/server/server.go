@@ -21,7 +21,6 @@ import (
 	"github.com/pilgrim-cloud/declog/attestor"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/attestor/source"
-	"github.com/pilgrim-cloud/declog/internal/net/connlimit"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -41,6 +40,9 @@ type Cluster interface {
 
 // Server acts as one or more attestors.
 type Server struct {
+	// LimitListener, if not nil, returns the listener on which Serve runs its server.
+	LimitListener func(*http.Server, net.Listener) (net.Listener, error)
+
 	cluster Cluster
 	keys    map[string]signing.PrivateKey
 	sources *source.Set
@@ -98,8 +100,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			handler.ServeHTTP(response, request.WithContext(context.WithValue(request.Context(), connectionKey{}, request.TLS)))
 		}), maxRequestBytes),
 	}
-	if listener, err = connlimit.LimitService(server, listener); err != nil {
-		return err
+	if s.LimitListener != nil {
+		if listener, err = s.LimitListener(server, listener); err != nil {
+			return err
+		}
 	}
 	failures := make(chan error, 1)
 	go func() { failures <- server.ServeTLS(listener, "", "") }()

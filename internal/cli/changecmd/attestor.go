@@ -11,6 +11,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/attestor/server"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/net/connlimit"
 )
 
 type attestorCommand struct {
@@ -63,5 +64,6 @@ func (a *attestorCommand) run(ctx context.Context, app *console.Application, pat
 	} else if err := app.PrintJSON(map[string]any{"attestors": attestors.ListAttestors(), "address": listener.Addr().String()}); err != nil {
 		return err
 	}
+	attestors.LimitListener = connlimit.LimitService
 	return attestors.Serve(ctx, listener)
 }

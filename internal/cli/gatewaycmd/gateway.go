@@ -14,6 +14,7 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/gateway"
+	"github.com/pilgrim-cloud/declog/internal/net/connlimit"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
 )
 
@@ -82,6 +83,7 @@ func runGateway(ctx context.Context, app *console.Application, path, listen, dev
 	if err := instance.Connect(ctx, cluster, clientConfig.Client); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	instance.LimitListener = connlimit.LimitService
 	return instance.Serve(ctx, func(urls []string) {
 		slices.Sort(urls)
 		for _, url := range urls {
