@@ -71,6 +71,9 @@ func (c *Case) listDatedRecords(number uint32) []datedRecord {
 	if *records != nil {
 		return *records
 	}
+	if c.recordIndex.byText != nil {
+		*records = make([]datedRecord, 0, c.countAttestedLines(number)+1)
+	}
 	for index, item := range c.Bundle.Manifest.GetItems() {
 		if item.GetKind() != obligation.GetItemKind() || CheckItem(c, obligation, item) != nil {
 			continue

@@ -1,6 +1,7 @@
 package justification
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -42,27 +43,28 @@ type classification struct {
 
 // recordIndex finds the group of a record.
 type recordIndex struct {
-	lookupCount  int
-	byInput      map[predicateInput]*recordGroup
+	lookupCount int
+	// byText is indexed by the obligation, and by the text of an object or an array.
+	byText       []map[string]*recordGroup
 	byProjection map[string]*recordGroup
+	elementCount int
 	buffer       []byte
 }
 
-// findGroup returns nil unless value is an attested record of a large catalog. It requires c.mutex.
+// findGroup returns nil unless value is an attested object or array of a large catalog. It requires c.mutex.
 func (c *Case) findGroup(key citationKey, value gjson.Result) *recordGroup {
 	index := &c.recordIndex
 	if index.lookupCount++; index.lookupCount < minGroupedLookupCount || !c.requiresAttestation(key) {
 		return nil
 	}
-	input := predicateInput{obligation: key.obligation, kind: value.Type, raw: value.Raw, text: value.Str}
-	group := index.byInput[input]
-	if group != nil || len(index.byInput) == maxGroupedRecordCount {
+	if index.byText == nil {
+		index.byText, index.byProjection = make([]map[string]*recordGroup, len(c.Policy.predicates)), map[string]*recordGroup{}
+	}
+	byText := &index.byText[key.obligation-1]
+	if group := (*byText)[value.Raw]; group != nil || index.elementCount >= maxGroupedRecordCount || value.Type != gjson.JSON {
 		return group
 	}
-	if index.byInput == nil {
-		capacity := min(int(c.Bundle.GetSize()/minEstimatedSize), MaxRecords)
-		index.byInput, index.byProjection = make(map[predicateInput]*recordGroup, capacity), map[string]*recordGroup{}
-	}
+	var group *recordGroup
 	if members, isProjectable := c.listSelectedMembers(key.obligation); !isProjectable || !value.IsObject() ||
 		len(value.Raw) >= minLargeRecordBytes || checkValueLimits(value.Raw, MaxValueBytes) != nil {
 		group = &recordGroup{}
@@ -73,8 +75,21 @@ func (c *Case) findGroup(key citationKey, value gjson.Result) *recordGroup {
 			index.byProjection[string(index.buffer)] = group
 		}
 	}
-	index.byInput[input] = group
+	if *byText == nil {
+		*byText = make(map[string]*recordGroup, c.countAttestedLines(key.obligation))
+	}
+	(*byText)[value.Raw], index.elementCount = group, index.elementCount+1
 	return group
+}
+
+// countAttestedLines estimates the number of records for an obligation.
+func (c *Case) countAttestedLines(number uint32) (count int) {
+	for index, item := range c.Bundle.Manifest.GetItems() {
+		if isAttestedFor(c.Policy.Source.GetObligations()[number-1], item) {
+			count += bytes.Count(c.Bundle.Contents[index], []byte{'\n'})
+		}
+	}
+	return min(count, MaxRecords)
 }
 
 // appendProjection appends an encoding of all that the checks read of an object.

@@ -78,7 +78,7 @@ func TestGroupsOfRecordsChangeNoResult(t *testing.T) {
 			separate := grouped.WithBundle(grouped.Bundle)
 			separate.recordIndex.lookupCount = math.MinInt
 			actual, expected := describeChecks(grouped), describeChecks(separate)
-			if actual != expected || !strings.HasSuffix(actual, "true\n") || separate.recordIndex.byInput != nil {
+			if actual != expected || !strings.HasSuffix(actual, "true\n") || separate.recordIndex.byText != nil {
 				t.Fatalf("%q has the results\n%s\nexpected a cost within its bound, and\n%s", predicate, actual, expected)
 			}
 		}

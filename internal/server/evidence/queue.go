@@ -2,7 +2,6 @@ package evidence
 
 import (
 	"slices"
-	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 )
@@ -15,7 +14,6 @@ type job struct {
 	prepare    func()
 	work, done func()
 	next       *job
-	queuedAt   time.Duration
 }
 
 // jobQueue bounds the jobs in a pool and orders the others by start-time fair queuing over accounts,
@@ -43,7 +41,6 @@ func newJobQueue(scheduler runloop.Scheduler, pool runloop.Pool, maxRunningCount
 
 func (q *jobQueue) submitJob(accountIndex int, j *job) {
 	account := &q.accounts[accountIndex]
-	j.queuedAt = q.scheduler.GetElapsed()
 	if account.first == nil {
 		account.first = j
 		account.virtualTime = max(account.virtualTime, q.virtualTime)
@@ -92,18 +89,4 @@ func (q *jobQueue) startJob(account *jobAccount, j *job) {
 		j.done()
 		q.dispatchJobs()
 	})
-}
-
-// GetQueueTime returns the time for which computations for more than f accounts have been waiting for the pool.
-func (s *Service) GetQueueTime() time.Duration {
-	waiting, faultyCount := s.computeJobs.waiting, s.config.Log.ByzantineCount
-	if len(waiting) <= faultyCount {
-		return 0
-	}
-	queuedTimes := make([]time.Duration, len(waiting))
-	for index, account := range waiting {
-		queuedTimes[index] = account.first.queuedAt
-	}
-	slices.Sort(queuedTimes)
-	return s.config.Scheduler.GetElapsed() - queuedTimes[faultyCount]
 }
