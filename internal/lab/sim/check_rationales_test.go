@@ -93,10 +93,13 @@ func (s *simulation) findSignedText(decision *verify.Decision, author int) signe
 	return signedText{}
 }
 
-// checkContent accepts a truncated text.
+// checkContent accepts a truncated text only with allowsTruncatedTexts.
 func (t signedText) checkContent(content []byte) {
 	s := t.author.simulation
 	prefix, isTruncated := strings.CutSuffix(string(content), rationale.TruncationMarker)
+	if isTruncated && !s.allowsTruncatedTexts && !t.author.isByzantine {
+		s.failf("the rationale of %v on entry %d is truncated to %.100q", t.author, t.decision.Index, content)
+	}
 	isJudged := slices.ContainsFunc(
 		s.checker.texts[judgedCase{t.author.validator, t.decision.ProposalID}],
 		func(judged string) bool {

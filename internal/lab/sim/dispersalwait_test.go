@@ -45,6 +45,7 @@ func TestVoteCountsOnlyWithADurableRationale(t *testing.T) {
 func TestVotesBeyondTheBudgetHaveTruncatedRationales(t *testing.T) {
 	const proposalCount, textBytes = 700, 60 << 10
 	runWithoutHeal(t, func(s *simulation) {
+		s.allowsTruncatedTexts = true
 		s.createCluster(committee{validatorCount: 4, retention: longRetention})
 		for _, n := range s.nodes {
 			n.hotBytes = 1 << 30

@@ -120,6 +120,7 @@ func TestStalledDispersalOfTwoNeededValidatorsEscalatesNoProposalInABacklog(t *t
 
 func TestTruncationOfATooLongRationaleIsReported(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
+		s.allowsTruncatedTexts = true
 		s.startBacklogCluster(committee{validatorCount: 4}, strings.Repeat("a", rationale.MaxTextBytes+1))
 		s.runFor(2 * time.Second)
 		for _, content := range s.checkRationalesAreReadable(s.checker.entries[0]) {

@@ -47,6 +47,8 @@ type simulation struct {
 	exceedsByzantineCount bool
 	// changesMembership makes nodes ask each other for epochs. allowsUndrained lets a change escalate proposals.
 	changesMembership, allowsUndrained bool
+	// allowsTruncatedTexts is set by the tests that exceed a limit on the size of rationales.
+	allowsTruncatedTexts bool
 
 	operator     *operator
 	generators   sync.Map
