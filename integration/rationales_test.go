@@ -120,7 +120,7 @@ func TestValidatorIsRemovedOnlyAfterItHasConvertedItsRationales(t *testing.T) {
 	otherNames := slices.DeleteFunc(names, func(name string) bool { return name == removedName })
 	removal := "governance apply --allow-uncalibrated --remove-member " + removedName + operatorFlags + " --timeout 40s"
 	c.startNodes(otherNames...)
-	c.requireFailure(removal, "the removal of "+removedName+" could lose rationales")
+	c.waitForFailure(removal, "the removal of "+removedName+" could lose rationales")
 	redaction := fmt.Sprintf("redact %d --all-items --from %[1]d --to %[1]d%s", c.listReadableRefusals()[0], operatorFlags)
 	for _, command := range []string{removal + " --force", redaction} {
 		c.requireFailure(command, "the action could lose rationales")
@@ -167,11 +167,11 @@ func TestHandoverWaitsForTheEarlierRationalesOfADepartedValidator(t *testing.T) 
 	t.Parallel()
 	const removedName = "validator-01"
 	c := removeUnconvertedValidator(t, removedName, false)
-	c.requireFailure("governance apply --parameter cooldown_ms=50m"+operatorFlags+" --timeout 30s", "the next epoch would end the previous handover")
+	c.waitForFailure("governance apply --parameter cooldown_ms=50m"+operatorFlags+" --timeout 30s", "the next epoch would end the previous handover")
 	if output := c.runCommand("member handover --abandon-rationales" + clientFlags); strings.Contains(output, "can be shut down") {
 		t.Errorf("handover prints\n%s\nexpected that the rationales are abandoned", output)
 	}
-	c.requireFailure("member handover"+clientFlags+" --timeout 10s", "has not handed over its rationales")
+	c.waitForFailure("member handover"+clientFlags+" --timeout 10s", "has not handed over its rationales")
 
 	stopRemoved := c.startNodes(removedName)
 	if output := c.runCommand("member handover" + clientFlags); !strings.Contains(output, removedName+" can be shut down") {

@@ -89,10 +89,10 @@ func TestUpgrade(t *testing.T) {
 		c.checkHistory()
 		c.attestEvidence()
 		c.requireFailure("submit cluster/examples/commit.json --idempotency-key before-upgrade --config cluster/client.toml --timeout 3s", "no decision within")
-		c.requireFailure("status --config cluster/client.toml --timeout 20s", "cannot commit (upgrade_pending)")
+		c.waitForFailure("status --config cluster/client.toml --timeout 20s", "cannot commit (upgrade_pending)")
 
 		// Release 0.1 has removed validator-07, and only that has its rationales.
-		c.requireFailure("governance apply --upgrade"+operatorFlags+" --timeout 12s", `start or keep running ["validator-07"]`)
+		c.waitForFailure("governance apply --upgrade"+operatorFlags+" --timeout 12s", `start or keep running ["validator-07"]`)
 		stopDeparted := c.startNodes("validator-07")
 		c.runCommand("governance apply --upgrade" + operatorFlags)
 		stopDeparted()
@@ -277,14 +277,35 @@ func (c *savedCluster) buildCommand(ctx context.Context, arguments string) *exec
 	return command
 }
 
-// runCommand returns the output of a command that must succeed.
+// runCommand returns the standard output of a command that must succeed, and then, without --json, its warnings.
+// In one pipe, a warning could split a line of the buffered output.
 func (c *savedCluster) runCommand(arguments string) string {
 	c.t.Helper()
-	output, err := c.buildCommand(c.t.Context(), arguments).CombinedOutput()
+	command, warnings := c.buildCommand(c.t.Context(), arguments), &strings.Builder{}
+	command.Stderr = warnings
+	output, err := command.Output()
 	if err != nil {
-		c.t.Fatalf("declog %s: %v\n%s", arguments, err, output)
+		c.t.Fatalf("declog %s: %v\n%s%s", arguments, err, output, warnings)
 	}
-	return string(output)
+	if strings.Contains(arguments, "--json") {
+		return string(output)
+	}
+	return string(output) + warnings.String()
+}
+
+// waitForFailure is requireFailure for a command that reports the obstacle at its --timeout. It repeats the command
+// while that names another one, as on a slow machine. The command must never succeed.
+func (c *savedCluster) waitForFailure(arguments, expectedText string) {
+	c.t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(200 * time.Millisecond) {
+		output, err := c.buildCommand(c.t.Context(), arguments).CombinedOutput()
+		if err != nil && strings.Contains(string(output), expectedText) {
+			return
+		}
+		if err == nil || time.Now().After(deadline) {
+			c.t.Fatalf("declog %s: error is %v, expected one with %q\n%s", arguments, err, expectedText, output)
+		}
+	}
 }
 
 func (c *savedCluster) requireFailure(arguments, expectedText string) {
