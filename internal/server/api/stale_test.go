@@ -67,9 +67,15 @@ func TestStaleValidatorGivesNoFinalRefusal(t *testing.T) {
 	// The requests are concurrent, so that they usually arrive before the validator has detected the partition.
 	var group errgroup.Group
 	for name, call := range map[string]func() error{
-		"new client": func() error { return getError(connectWithoutRetries(t, "new-client", stale).ReadLog(c.ctx, &pb.ReadLogRequest{})) },
-		"new key":    func() error { return getError(connectWithoutRetries(t, "new-key", stale).ReadLog(c.ctx, &pb.ReadLogRequest{})) },
-		"new role":   func() error { return getError(connectWithoutRetries(t, "proposer", stale).ReadLog(c.ctx, &pb.ReadLogRequest{})) },
+		"new client": func() error {
+			return getError(connectWithoutRetries(t, "new-client", stale).ReadLog(c.ctx, &pb.ReadLogRequest{}))
+		},
+		"new key": func() error {
+			return getError(connectWithoutRetries(t, "new-key", stale).ReadLog(c.ctx, &pb.ReadLogRequest{}))
+		},
+		"new role": func() error {
+			return getError(connectWithoutRetries(t, "proposer", stale).ReadLog(c.ctx, &pb.ReadLogRequest{}))
+		},
 		"new role for another client's receipt": func() error {
 			return getError(connectWithoutRetries(t, "proposer", stale).GetDecision(c.ctx, selectIndex(0)))
 		},
