@@ -70,11 +70,24 @@ We expected 10% from removing the first wait and 5% from the second. One run of 
 | The ingress avoids the leader as a reader and checker | -0.3 | +0.08 | 0 | No |
 | Relays in every round | -0.15 | +0.05 | 0 | As before |
 | **No certificate ahead of a proposal that follows at once** | -0.5 | +0.12 | -6 | Yes |
-| **An ingress sends new attempts halfway through its wait for the proposal** | 0 | -0.09 | -3 | Yes |
+| An ingress sends new attempts halfway through its wait for the proposal | 0 | -0.09 | -3 | At first |
 | Standard error | 0.3 | 0.03 | 3.4 | |
 
 **Every further message cost more than the wait that it removed.** A batch is 63 messages, and they land on the slow hosts that set the round.
 The first option is the commit "Send the verdicts of a late validator ahead of its vote", which the next commit removes.
+
+A further run of 60 s on other hosts had a base of 17.9 ms, 9.39 rounds and 170 ms. One switch was connected to nothing, and still showed -0.9 ms and -7 ms, so effects of that size mean little there.
+
+| Option | Round, ms | Rounds | p50, ms |
+|---|---|---|---|
+| A batch in every third block instead of every second | -2.1 | +0.49 | -11 |
+| In every fourth | -1.9 | +0.92 | -1 |
+| No payload parts | -0.5 | +0.07 | -3 |
+| No wait for stragglers | -0.8 | +0.10 | -9 |
+| Pushes of rationales on the bulk lane | -0.3 | +0.02 | -2 |
+| No ballot of attempts halfway through the wait | -1.3 | +0.09 | -11 |
+
+That ballot of attempts saves 1% of the rounds in both runs, and may cost more, so the commit "Remove the ballot of attempts between votes" deleted it.
 
 ## The lookahead starts with the proposal
 

@@ -5,9 +5,6 @@ import "time"
 // spareTimeFactor is the multiple of its own sync and execution time from which a validator's spare time is not due to load.
 const spareTimeFactor = 4
 
-// minLeaderTurnaround is the time from a ballot until the proposal that contains it, within one region.
-const minLeaderTurnaround = 6 * time.Millisecond
-
 // secondBallotTimer times a second ballot in rounds that distant validators make long. A validator near the leader votes
 // early in such a round, and what it queues afterwards would otherwise miss a block that it can still reach.
 type secondBallotTimer struct {
@@ -24,8 +21,8 @@ func (m *Mempool) RecordProposal() {
 	}
 }
 
-// SendAttempts is called ahead of the next proposal, as when the leader's certificate arrives. New attempts can then still reach
-// that block, or from another region the next one's first part. They need no sync, so a slow disk does not cost them a round.
+// SendAttempts is called when the leader's certificate arrives ahead of its next proposal. New attempts can then still reach that
+// block, or from another region the next one's first part. They need no sync, so a slow disk does not cost them a round.
 func (m *Mempool) SendAttempts() {
 	if !m.config.HasSingleCore && m.config.Content.HasUnsentAttempts() && m.outbox.AllowsAttempts() {
 		m.outbox.sendWithoutVote()
@@ -39,11 +36,7 @@ func (m *Mempool) RecordVote() {
 	}
 	timer, now := &m.secondBallot, m.config.GetElapsed()
 	minSpareTime := 2*m.config.GetBlockInterval() + spareTimeFactor*m.monitor.GetLocalCost()
-	if timer.votedAt = now; m.config.HasSingleCore {
-		return
-	}
-	if timer.waitTime <= minSpareTime {
-		m.scheduleAttempts()
+	if timer.votedAt = now; m.config.HasSingleCore || timer.waitTime <= minSpareTime {
 		return
 	}
 	m.sendPing(m.config.Consensus.GetLeader())
@@ -54,19 +47,4 @@ func (m *Mempool) RecordVote() {
 			}
 		})
 	}
-}
-
-// scheduleAttempts sends the attempts that arrive in the first half of the wait for the next proposal, which they can
-// still reach. A validator that votes early thus saves them a round.
-func (m *Mempool) scheduleAttempts() {
-	timer := &m.secondBallot
-	votedAt, delay := timer.votedAt, min(timer.waitTime/2, timer.waitTime-minLeaderTurnaround)
-	if delay < time.Millisecond || m.config.isLeader() {
-		return
-	}
-	m.config.Scheduler.RunAfter(delay, func() {
-		if timer.votedAt == votedAt {
-			m.SendAttempts()
-		}
-	})
 }
