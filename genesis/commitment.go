@@ -60,6 +60,7 @@ func commitToConfiguration(sequence uint64, membership *pb.Membership, configura
 		RouteCount: uint64(len(c.routes.records)), RouteRoot: c.routes.root,
 		TeamCount: uint64(len(c.teams.records)), TeamRoot: c.teams.root,
 		MembershipDigest: IdentifyMembership(membership), ExemptionsDigest: IdentifyExemptions(configuration.GetExemptions()),
+		ClientGroupsDigest: identifyClientGroups(configuration.GetClientGroups()),
 	}
 	if holds := configuration.GetLegalHolds(); len(holds) > 0 {
 		digest := signing.Hash("legal-holds", signing.Marshal(&pb.Configuration{LegalHolds: holds}))

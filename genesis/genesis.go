@@ -142,6 +142,9 @@ func (l *Log) compileConfiguration(verifier signing.Verifier) error {
 	if err := errors.Join(l.validateParameters(), l.validateArchive(), ValidateExemptions(l.Configuration.GetExemptions())); err != nil {
 		return err
 	}
+	if err := validateClientGroups(configuration.GetClientGroups()); err != nil {
+		return err
+	}
 	if err := l.addMembers(configuration); err != nil {
 		return err
 	}

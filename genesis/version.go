@@ -119,7 +119,7 @@ func (l *Log) openVersion(version *pb.ConfigurationVersion) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	approved.ReviewerTeams = configuration.GetReviewerTeams()
+	approved.ReviewerTeams, approved.ClientGroups = configuration.GetReviewerTeams(), configuration.GetClientGroups()
 	approved.Clients, approved.Attestors = configuration.GetClients(), configuration.GetAttestors()
 	approved.Policies, approved.Profiles, approved.ObservedDomains = configuration.GetPolicies(), configuration.GetProfiles(), configuration.GetObservedDomains()
 	approved.LegalHolds, approved.Exemptions = configuration.GetLegalHolds(), configuration.GetExemptions()

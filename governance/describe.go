@@ -102,6 +102,10 @@ func describeOperation(operation *pb.Operation) string {
 		return "Register team " + DescribeTeam(body.RegisterTeam) + "."
 	case *pb.Operation_RevokeTeam:
 		return fmt.Sprintf("Revoke team %q: its reviewers lose its scope, and its unclaimed approvals are withdrawn.", body.RevokeTeam)
+	case *pb.Operation_SetClientGroup:
+		return "Set client group " + DescribeClientGroup(body.SetClientGroup) + "."
+	case *pb.Operation_RemoveClientGroup:
+		return fmt.Sprintf("Remove client group %q: each of its clients gets weight 1, priority 0 and no rate limit.", body.RemoveClientGroup)
 	case *pb.Operation_PlaceHold:
 		return fmt.Sprintf("Place legal hold %q: entry %d and all later ones are not deleted.", body.PlaceHold.GetName(), body.PlaceHold.GetFirstIndex())
 	case *pb.Operation_ReleaseHold:

@@ -90,7 +90,7 @@ func checkResult(previous, log *genesis.Log, operation *pb.Operation) error {
 			return fmt.Errorf("profile of domain %q was measured for another policy, other judge versions or another quarantine", profile.GetDomain())
 		}
 	}
-	return log.CheckAttestors(operation.GetSetPolicy())
+	return cmp.Or(checkGroupMembers(previous, log, operation.GetSetClientGroup()), log.CheckAttestors(operation.GetSetPolicy()))
 }
 
 // editor holds a configuration and the suspensions while operations change them.
@@ -154,6 +154,10 @@ func (e *editor) applyOperation(operation *pb.Operation) (err error) {
 		e.ReviewerTeams = setNamed(e.ReviewerTeams, body.RegisterTeam, (*pb.ReviewerTeam).GetName)
 	case *pb.Operation_RevokeTeam:
 		e.ReviewerTeams, err = removeNamed(e.ReviewerTeams, "team", body.RevokeTeam, (*pb.ReviewerTeam).GetName)
+	case *pb.Operation_SetClientGroup:
+		e.ClientGroups = setNamed(e.ClientGroups, body.SetClientGroup, (*pb.ClientGroup).GetName)
+	case *pb.Operation_RemoveClientGroup:
+		e.ClientGroups, err = removeNamed(e.ClientGroups, "client group", body.RemoveClientGroup, (*pb.ClientGroup).GetName)
 	case *pb.Operation_PlaceHold:
 		e.LegalHolds = setNamed(e.LegalHolds, body.PlaceHold, (*pb.LegalHold).GetName)
 	case *pb.Operation_ReleaseHold:

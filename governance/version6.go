@@ -13,7 +13,8 @@ import (
 func HasVersion6Field(operation *pb.Operation) bool {
 	profile := operation.GetInstallProfile()
 	return profile.GetDerivationVersion() != 0 || len(profile.GetSampleSecrets()) > 0 ||
-		len(operation.GetDrawSample().GetSecretHash()) > 0
+		len(operation.GetDrawSample().GetSecretHash()) > 0 ||
+		operation.GetSetClientGroup() != nil || operation.GetRemoveClientGroup() != ""
 }
 
 // checkRequiredFields refuses a new operation that lacks a field of version 6.

@@ -33,6 +33,10 @@ var operationFlags = []operationFlag{
 		return &pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: name}}, nil
 	}},
 	{"register-client", "add a client or replace its key: `NAME=KEY`", (*changeFlags).parseClient},
+	{"remove-client-group", "remove the group of clients `NAME`", func(_ *changeFlags, _ governance.State, name string) (*pb.Operation, error) {
+		return &pb.Operation{Body: &pb.Operation_RemoveClientGroup{RemoveClientGroup: name}}, nil
+	}},
+	{"client-group", "add or replace a group of clients, from a `FILE` in the formats of --policy", parseClientGroup},
 	{"revoke-team", "revoke the team of reviewers `NAME`", func(_ *changeFlags, _ governance.State, name string) (*pb.Operation, error) {
 		return &pb.Operation{Body: &pb.Operation_RevokeTeam{RevokeTeam: name}}, nil
 	}},
@@ -154,6 +158,14 @@ func (f *changeFlags) addRestrictionScopes(state governance.State, operations []
 		operations[index].GetRegisterAttestor().RestrictionScope = scopes[name]
 	}
 	return operations, nil
+}
+
+// parseClientGroup gives a group without a weight the weight 1.
+func parseClientGroup(_ *changeFlags, _ governance.State, path string) (*pb.Operation, error) {
+	group := &pb.ClientGroup{}
+	err := textfile.ReadMessage(path, group)
+	group.Weight = max(group.Weight, 1)
+	return &pb.Operation{Body: &pb.Operation_SetClientGroup{SetClientGroup: group}}, err
 }
 
 // parseClient keeps the scope of an existing client, so that a key rotation widens nothing.

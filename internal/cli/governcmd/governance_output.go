@@ -133,6 +133,9 @@ func printGovernanceStatus(app *console.Application, state governance.State) err
 	for _, exemption := range configuration.GetExemptions().GetExemptions() {
 		fmt.Fprintf(table, "  exemption:\t%s\n", governance.DescribeExemption(exemption))
 	}
+	for _, group := range configuration.GetClientGroups() {
+		fmt.Fprintf(table, "  client group:\t%s\n", governance.DescribeClientGroup(group))
+	}
 	for _, team := range configuration.GetReviewerTeams() {
 		fmt.Fprintf(table, "  team:\t%s\n", governance.DescribeTeam(team))
 	}

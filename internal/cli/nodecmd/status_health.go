@@ -42,10 +42,25 @@ func writeHealth(table io.Writer, r health.Summary) {
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", console.EscapeText(domain.Name), state, profile, describeDrift(r.Drift, domain.Name))
 	}
+	writeClientGroups(table, r.ClientGroups)
 	if len(r.Warnings) > 0 {
 		fmt.Fprintln(table)
 	}
 	for _, warning := range r.Warnings {
 		fmt.Fprintln(table, "Warning:", console.EscapeText(warning))
+	}
+}
+
+func writeClientGroups(table io.Writer, groups []health.ClientGroupStatus) {
+	if len(groups) > 0 {
+		fmt.Fprintln(table, "\nCLIENT GROUP\tCLIENTS\tPRIORITY\tWEIGHT\tMAX RATE\tPROPOSALS/S\tPENDING\tREFUSED/S")
+	}
+	for _, group := range groups {
+		maxRate := "-"
+		if group.MaxRate > 0 {
+			maxRate = fmt.Sprint(group.MaxRate)
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%.1f\t%d\t%.1f\n", console.EscapeText(group.Name), group.ClientCount,
+			group.Priority, group.Weight, maxRate, group.Rate, group.PendingProposals, group.RefusalRate)
 	}
 }

@@ -25,10 +25,11 @@ type Summary struct {
 	Term   uint64 `json:"term"`
 	*Report
 	// HealthError tells why Report is nil.
-	HealthError     string        `json:"health_error,omitempty"`
-	LeastRedundancy *int32        `json:"least_redundancy,omitempty"`
-	Drift           []DriftStatus `json:"drift"`
-	OpenEscalations uint64        `json:"open_escalations"`
+	HealthError     string              `json:"health_error,omitempty"`
+	LeastRedundancy *int32              `json:"least_redundancy,omitempty"`
+	Drift           []DriftStatus       `json:"drift"`
+	OpenEscalations uint64              `json:"open_escalations"`
+	ClientGroups    []ClientGroupStatus `json:"client_groups"`
 }
 
 // ValidatorStatus is the account of one endpoint.
@@ -115,6 +116,7 @@ func Summarize(cluster *Cluster) Summary {
 		Problems: cluster.ListProblems(), Warnings: cluster.ListWarnings(),
 		Leader: reference.GetLeader(), Term: reference.GetTerm(), Report: cluster.Report, OpenEscalations: reference.GetEscalations().GetOpenCount(),
 		LeastRedundancy: convertArchiveStatus(reference.GetArchive()).LeastRedundancy, Drift: listDriftStatuses(reference),
+		ClientGroups: cluster.listClientGroups(),
 	}
 	if cluster.Err != nil {
 		report.HealthError = cluster.Err.Error()

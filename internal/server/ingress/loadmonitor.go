@@ -39,8 +39,9 @@ type loadMonitor struct {
 	roundTrip                                time.Duration
 	// largeAttemptTimes has the time at which each ingress last ordered an attempt of a large bundle.
 	largeAttemptTimes map[int]time.Duration
-	// These are reused for each block.
-	clients    []string
+	// groupSource is the configuration whose groups the controller has.
+	groupSource *pb.Configuration
+	// voteDelays is reused for each block.
 	voteDelays map[signing.Digest]time.Duration
 }
 
@@ -68,6 +69,7 @@ func (in *Ingress) GetIngressHint() *pb.IngressHint { return in.monitor.hint.Loa
 
 func (m *loadMonitor) handleFinalized(batch *ledger.Batch, result *ledger.Result) {
 	now := m.config.GetElapsed()
+	m.updateGroups()
 	gap := min(now-m.lastBlockAt, maxBlockGap)
 	m.lastBlockAt, m.storagePause, m.decisionPause = now, m.storagePause+gap, m.decisionPause+gap
 	for _, included := range batch.Ballots {
@@ -81,12 +83,20 @@ func (m *loadMonitor) handleFinalized(batch *ledger.Batch, result *ledger.Result
 		}
 	}
 
-	m.clients = m.clients[:0]
+	m.recordProposals(result, now)
+}
+
+// recordProposals takes the proposals that a block has stored, dropped or decided.
+func (m *loadMonitor) recordProposals(result *ledger.Result, now time.Duration) {
+	var storedClients []string
+	decidedClients := make([]string, 0, len(result.Entries))
 	clear(m.voteDelays)
 	for _, id := range result.Available {
 		if attempt := m.config.Speculative.FindAttempt(id); attempt != nil {
-			m.addPending(attempt)
-			m.clients = append(m.clients, getClient(attempt.Header))
+			// A faulty ingress must not use up a group's rate with further attempts of its proposals.
+			if m.addPending(attempt); attempt.IsFirstAvailable() {
+				storedClients = append(storedClients, getClient(attempt.Header))
+			}
 		}
 		m.sample.ClusterStoredCount, m.storagePause = m.sample.ClusterStoredCount+1, 0
 	}
@@ -95,25 +105,23 @@ func (m *loadMonitor) handleFinalized(batch *ledger.Batch, result *ledger.Result
 			m.voteDelays[attempt.proposalID] = now - attempt.storedAt
 		}
 	}
-	decidedIndex := len(m.clients)
 	for _, entry := range result.Entries {
-		if decision := entry.Entry.GetDecision(); decision != nil {
-			m.clients = append(m.clients, decision.GetSignedProposal().GetProposal().GetClient())
-			m.sample.ClusterPackedBytes, m.decisionPause = m.sample.ClusterPackedBytes+decision.GetEncoding().GetPackedSize(), 0
-			if decision.GetOutcome() != pb.Outcome_OUTCOME_ESCALATED { // An escalation may have waited for a timeout.
-				m.sample.VoteDelays = append(m.sample.VoteDelays, m.voteDelays[entry.ProposalID])
-			}
+		decision := entry.Entry.GetDecision()
+		if decision == nil {
+			continue
 		}
-	}
-	// A proposal that this block has both stored and decided was never pending.
-	storedClients := m.clients[:decidedIndex:decidedIndex]
-	for _, entry := range result.Entries {
-		if _, wasPending := m.voteDelays[entry.ProposalID]; !wasPending && entry.Entry.GetDecision() != nil {
-			storedClients = append(storedClients, entry.Entry.GetDecision().GetSignedProposal().GetProposal().GetClient())
+		client := decision.GetSignedProposal().GetProposal().GetClient()
+		voteDelay, wasPending := m.voteDelays[entry.ProposalID]
+		if decidedClients = append(decidedClients, client); !wasPending { // This block has also stored it.
+			storedClients = append(storedClients, client)
+		}
+		m.sample.ClusterPackedBytes, m.decisionPause = m.sample.ClusterPackedBytes+decision.GetEncoding().GetPackedSize(), 0
+		if decision.GetOutcome() != pb.Outcome_OUTCOME_ESCALATED { // An escalation may have waited for a timeout.
+			m.sample.VoteDelays = append(m.sample.VoteDelays, voteDelay)
 		}
 	}
 	m.controller.RecordStorage(storedClients)
-	m.controller.RecordBlock(m.pending.takeChanges(), m.clients[decidedIndex:])
+	m.controller.RecordBlock(m.pending.takeChanges(), decidedClients)
 }
 
 func (m *loadMonitor) addPending(attempt *ledger.Attempt) {
@@ -132,6 +140,7 @@ func (m *loadMonitor) addPending(attempt *ledger.Attempt) {
 
 // adoptLedger is for a ledger that was restored from a snapshot.
 func (m *loadMonitor) adoptLedger() {
+	m.updateGroups()
 	for attempt := range m.config.Speculative.ListAttempts() {
 		if attempt.IsAvailable() {
 			m.addPending(attempt)

@@ -130,7 +130,8 @@ func (c *Controller) sumCapped(own *account, getCount func(*usage) int) int {
 	if own.group != nil {
 		for _, client := range c.clients {
 			if client.group == own.group {
-				sum += min(getCount(&client.usage), maxClientCount)
+				// The counts of equal clients vary, and the group must not gain from that.
+				sum += min(getCount(&client.usage), 2*maxClientCount)
 			}
 		}
 		priority, maxShare = own.group.Priority, float64(sum+1)/float64(own.group.Weight)

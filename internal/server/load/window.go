@@ -7,7 +7,7 @@ const (
 	maxQueueDelay = 800 * time.Millisecond
 	// maxBaseDelay is the longest constant delay at which the rate is kept.
 	maxBaseDelay = 2500 * time.Millisecond
-	// A delay shows no queue up to one and a half times the usual one, plus delayJitter.
+	// A delay shows no queue up to 1.5 times the usual one, or 1.25 times in a strict window, plus delayJitter.
 	delayJitter = 20 * time.Millisecond
 	// Shorter pauses than minPauseTime occur between the batches of a busy cluster.
 	minPauseTime = 300 * time.Millisecond
@@ -22,6 +22,9 @@ const (
 	loadHeadroom = 2
 	// See getMinSize.
 	minSizePerCore, maxSizePerCore, maxSizePerValidator, minWindowSize, maxMinSize = 6, 12, 24, 2, 64
+
+	// A strict window divides its smallest size by strictSizeDivisor, and admits no larger burst.
+	strictSizeDivisor = 8
 
 	// These bound the changes of the size per unit of a permit's cost, and so per delay the fractions of the size.
 	minIncrease, slowIncrease, minDecrease, maxDecrease = 0.03, 0.15, 0.05, 0.75
@@ -83,7 +86,11 @@ func (w *window) isLimiting() bool { return w.limitingTime > 0 }
 
 // getQueueThreshold returns the delay from which the cluster probably has a queue.
 func (w *window) getQueueThreshold() time.Duration {
-	return min(max(w.usualDelay, w.baseDelay), maxUsualFactor*w.baseDelay)*3/2 + delayJitter
+	usualDelay := min(max(w.usualDelay, w.baseDelay), maxUsualFactor*w.baseDelay)
+	if w.isStrict {
+		return usualDelay*5/4 + delayJitter
+	}
+	return usualDelay*3/2 + delayJitter
 }
 
 func (w *window) getMaxDelay() time.Duration {
@@ -157,6 +164,9 @@ func (w *window) update(sample windowSample) {
 }
 
 func (w *window) computeBurstSize(sample windowSample) float64 {
+	if w.isStrict {
+		return w.minSize
+	}
 	// A flood can make more ingresses active before any credit shows that.
 	ingressCount := max(sample.IngressCount, min(w.validatorCount, minBurstIngressCount))
 	size := w.coreCount * max(clusterBurstPerCore/ingressCount, minBurstPerCore)
@@ -198,10 +208,11 @@ func (w *window) updateDelays(sample windowSample) {
 // getMinSize keeps the blocks large enough to amortize a round's fixed CPU time, whatever the speed of the CPUs.
 // That time grows faster with the committee than a proposal's does.
 func (w *window) getMinSize(ingressCount int) int {
-	if w.isStrict {
-		return 1
-	}
 	sizePerCore := min(minSizePerCore+w.validatorCount/8, maxSizePerCore)
 	clusterSize := w.validatorCount * min(sizePerCore*w.coreCount, maxSizePerValidator)
-	return max(min(clusterSize/max(ingressCount, minPreferredCount), maxMinSize), minWindowSize)
+	size := max(min(clusterSize/max(ingressCount, minPreferredCount), maxMinSize), minWindowSize)
+	if w.isStrict {
+		return max(size/strictSizeDivisor, 1)
+	}
+	return size
 }

@@ -63,6 +63,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	status.FirstVersion3Height = r.speculative.GetFirstVersion3Height()
 	status.FirstVersion4Height = r.speculative.GetFirstVersion4Height()
 	status.FirstVersion5Height = r.speculative.GetFirstVersion5Height()
+	status.ClientGroups = r.ingress.ListClientGroups()
 	status.ReadOnly = r.config.IsReadOnly
 	status.PendingHeights, status.PendingObservationHeights = r.finalized.FindPendingHeights()
 	return status

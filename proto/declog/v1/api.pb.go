@@ -1702,6 +1702,8 @@ type GetStatusResponse struct {
 	DegradedJudgeEndpoints []string `protobuf:"bytes,111,rep,name=degraded_judge_endpoints,json=degradedJudgeEndpoints,proto3" json:"degraded_judge_endpoints,omitempty"`
 	// Describes a proof that the validator has received of a second history of the log, or is empty.
 	SecondHistory string `protobuf:"bytes,120,opt,name=second_history,json=secondHistory,proto3" json:"second_history,omitempty"`
+	// In the order of the configuration.
+	ClientGroups  []*ClientGroupStatus `protobuf:"bytes,140,rep,name=client_groups,json=clientGroups,proto3" json:"client_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1958,6 +1960,13 @@ func (x *GetStatusResponse) GetSecondHistory() string {
 		return x.SecondHistory
 	}
 	return ""
+}
+
+func (x *GetStatusResponse) GetClientGroups() []*ClientGroupStatus {
+	if x != nil {
+		return x.ClientGroups
+	}
+	return nil
 }
 
 // ResourceUsage holds the counters of a validator process since its start.
@@ -2541,7 +2550,7 @@ var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/batch.proto\x1a\x15declog/v1/claim.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/escalation.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x1bdeclog/v1/judgereport.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\x1a\x16declog/v1/repair.proto\x1a\x1bdeclog/v1/restriction.proto\"\xbd\x02\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/batch.proto\x1a\x15declog/v1/claim.proto\x1a\x1bdeclog/v1/clientgroup.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/escalation.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x1bdeclog/v1/judgereport.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\x1a\x16declog/v1/repair.proto\x1a\x1bdeclog/v1/restriction.proto\"\xbd\x02\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
@@ -2655,8 +2664,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\xe9\n" +
-	"\n" +
+	"\x10GetStatusRequest\"\xad\v\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -2691,7 +2699,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\vjudge_fault\x18n \x01(\tR\n" +
 	"judgeFault\x128\n" +
 	"\x18degraded_judge_endpoints\x18o \x03(\tR\x16degradedJudgeEndpoints\x12%\n" +
-	"\x0esecond_history\x18x \x01(\tR\rsecondHistory\"\x93\x03\n" +
+	"\x0esecond_history\x18x \x01(\tR\rsecondHistory\x12B\n" +
+	"\rclient_groups\x18\x8c\x01 \x03(\v2\x1c.declog.v1.ClientGroupStatusR\fclientGroups\"\x93\x03\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12,\n" +
@@ -2842,17 +2851,18 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*FailingDomain)(nil),            // 53: declog.v1.FailingDomain
 	(*EscalationStatus)(nil),         // 54: declog.v1.EscalationStatus
 	(*IndexRange)(nil),               // 55: declog.v1.IndexRange
-	(*ListEscalationsRequest)(nil),   // 56: declog.v1.ListEscalationsRequest
-	(*GetEvidenceBatchRequest)(nil),  // 57: declog.v1.GetEvidenceBatchRequest
-	(*ReadBallotsRequest)(nil),       // 58: declog.v1.ReadBallotsRequest
-	(*GetJudgeReportRequest)(nil),    // 59: declog.v1.GetJudgeReportRequest
-	(*ProveConsistencyRequest)(nil),  // 60: declog.v1.ProveConsistencyRequest
-	(*ListEscalationsResponse)(nil),  // 61: declog.v1.ListEscalationsResponse
-	(*GetEvidenceBatchResponse)(nil), // 62: declog.v1.GetEvidenceBatchResponse
-	(*ReadBallotsResponse)(nil),      // 63: declog.v1.ReadBallotsResponse
-	(*GetJudgeReportResponse)(nil),   // 64: declog.v1.GetJudgeReportResponse
-	(*ProveConsistencyResponse)(nil), // 65: declog.v1.ProveConsistencyResponse
-	(*EpochChain)(nil),               // 66: declog.v1.EpochChain
+	(*ClientGroupStatus)(nil),        // 56: declog.v1.ClientGroupStatus
+	(*ListEscalationsRequest)(nil),   // 57: declog.v1.ListEscalationsRequest
+	(*GetEvidenceBatchRequest)(nil),  // 58: declog.v1.GetEvidenceBatchRequest
+	(*ReadBallotsRequest)(nil),       // 59: declog.v1.ReadBallotsRequest
+	(*GetJudgeReportRequest)(nil),    // 60: declog.v1.GetJudgeReportRequest
+	(*ProveConsistencyRequest)(nil),  // 61: declog.v1.ProveConsistencyRequest
+	(*ListEscalationsResponse)(nil),  // 62: declog.v1.ListEscalationsResponse
+	(*GetEvidenceBatchResponse)(nil), // 63: declog.v1.GetEvidenceBatchResponse
+	(*ReadBallotsResponse)(nil),      // 64: declog.v1.ReadBallotsResponse
+	(*GetJudgeReportResponse)(nil),   // 65: declog.v1.GetJudgeReportResponse
+	(*ProveConsistencyResponse)(nil), // 66: declog.v1.ProveConsistencyResponse
+	(*EpochChain)(nil),               // 67: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
 	32, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
@@ -2893,51 +2903,52 @@ var file_declog_v1_api_proto_depIdxs = []int32{
 	54, // 35: declog.v1.GetStatusResponse.escalations:type_name -> declog.v1.EscalationStatus
 	55, // 36: declog.v1.GetStatusResponse.pending_heights:type_name -> declog.v1.IndexRange
 	55, // 37: declog.v1.GetStatusResponse.pending_observation_heights:type_name -> declog.v1.IndexRange
-	28, // 38: declog.v1.ResourceUsage.steps:type_name -> declog.v1.StepHistogram
-	27, // 39: declog.v1.ResourceUsage.peer_traffic:type_name -> declog.v1.TrafficCounter
-	30, // 40: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
-	31, // 41: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
-	1,  // 42: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	9,  // 43: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	11, // 44: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	13, // 45: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
-	56, // 46: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
-	15, // 47: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	57, // 48: declog.v1.DecisionService.GetEvidenceBatch:input_type -> declog.v1.GetEvidenceBatchRequest
-	58, // 49: declog.v1.DecisionService.ReadBallots:input_type -> declog.v1.ReadBallotsRequest
-	17, // 50: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 51: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 52: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
-	7,  // 53: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	24, // 54: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	19, // 55: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	59, // 56: declog.v1.DecisionService.GetJudgeReport:input_type -> declog.v1.GetJudgeReportRequest
-	60, // 57: declog.v1.DecisionService.ProveConsistency:input_type -> declog.v1.ProveConsistencyRequest
-	23, // 58: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	21, // 59: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 60: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	10, // 61: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	12, // 62: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	14, // 63: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	61, // 64: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
-	16, // 65: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	62, // 66: declog.v1.DecisionService.GetEvidenceBatch:output_type -> declog.v1.GetEvidenceBatchResponse
-	63, // 67: declog.v1.DecisionService.ReadBallots:output_type -> declog.v1.ReadBallotsResponse
-	18, // 68: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 69: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 70: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
-	8,  // 71: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	25, // 72: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	20, // 73: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	64, // 74: declog.v1.DecisionService.GetJudgeReport:output_type -> declog.v1.GetJudgeReportResponse
-	65, // 75: declog.v1.DecisionService.ProveConsistency:output_type -> declog.v1.ProveConsistencyResponse
-	66, // 76: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	22, // 77: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	60, // [60:78] is the sub-list for method output_type
-	42, // [42:60] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	56, // 38: declog.v1.GetStatusResponse.client_groups:type_name -> declog.v1.ClientGroupStatus
+	28, // 39: declog.v1.ResourceUsage.steps:type_name -> declog.v1.StepHistogram
+	27, // 40: declog.v1.ResourceUsage.peer_traffic:type_name -> declog.v1.TrafficCounter
+	30, // 41: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
+	31, // 42: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
+	1,  // 43: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	9,  // 44: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	11, // 45: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	13, // 46: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
+	57, // 47: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
+	15, // 48: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	58, // 49: declog.v1.DecisionService.GetEvidenceBatch:input_type -> declog.v1.GetEvidenceBatchRequest
+	59, // 50: declog.v1.DecisionService.ReadBallots:input_type -> declog.v1.ReadBallotsRequest
+	17, // 51: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 52: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 53: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
+	7,  // 54: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	24, // 55: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	19, // 56: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	60, // 57: declog.v1.DecisionService.GetJudgeReport:input_type -> declog.v1.GetJudgeReportRequest
+	61, // 58: declog.v1.DecisionService.ProveConsistency:input_type -> declog.v1.ProveConsistencyRequest
+	23, // 59: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 60: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 61: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 62: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 63: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 64: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	62, // 65: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
+	16, // 66: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	63, // 67: declog.v1.DecisionService.GetEvidenceBatch:output_type -> declog.v1.GetEvidenceBatchResponse
+	64, // 68: declog.v1.DecisionService.ReadBallots:output_type -> declog.v1.ReadBallotsResponse
+	18, // 69: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 70: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 71: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
+	8,  // 72: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 73: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 74: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	65, // 75: declog.v1.DecisionService.GetJudgeReport:output_type -> declog.v1.GetJudgeReportResponse
+	66, // 76: declog.v1.DecisionService.ProveConsistency:output_type -> declog.v1.ProveConsistencyResponse
+	67, // 77: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 78: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	61, // [61:79] is the sub-list for method output_type
+	43, // [43:61] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
@@ -2948,6 +2959,7 @@ func file_declog_v1_api_proto_init() {
 	file_declog_v1_archive_proto_init()
 	file_declog_v1_batch_proto_init()
 	file_declog_v1_claim_proto_init()
+	file_declog_v1_clientgroup_proto_init()
 	file_declog_v1_consistency_proto_init()
 	file_declog_v1_drift_proto_init()
 	file_declog_v1_escalation_proto_init()

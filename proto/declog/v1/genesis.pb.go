@@ -325,7 +325,8 @@ type Configuration struct {
 	// The domains whose proposals are judged but not decided, and whose calls a gateway passes. None of them has a profile.
 	ObservedDomains []string `protobuf:"bytes,30,rep,name=observed_domains,json=observedDomains,proto3" json:"observed_domains,omitempty"`
 	// The rules under which proposals are decided. Absent in version 1.
-	ProtocolVersion uint32 `protobuf:"varint,50,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	ProtocolVersion uint32         `protobuf:"varint,50,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	ClientGroups    []*ClientGroup `protobuf:"bytes,70,rep,name=client_groups,json=clientGroups,proto3" json:"client_groups,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -449,6 +450,13 @@ func (x *Configuration) GetProtocolVersion() uint32 {
 		return x.ProtocolVersion
 	}
 	return 0
+}
+
+func (x *Configuration) GetClientGroups() []*ClientGroup {
+	if x != nil {
+		return x.ClientGroups
+	}
+	return nil
 }
 
 // OperatorSet holds the n keys of which m sign a governance action.
@@ -2141,7 +2149,7 @@ var File_declog_v1_genesis_proto protoreflect.FileDescriptor
 
 const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
-	"\x17declog/v1/genesis.proto\x12\tdeclog.v1\x1a\x19declog/v1/exemption.proto\x1a\x18declog/v1/reviewer.proto\"\x9c\x02\n" +
+	"\x17declog/v1/genesis.proto\x12\tdeclog.v1\x1a\x1bdeclog/v1/clientgroup.proto\x1a\x19declog/v1/exemption.proto\x1a\x18declog/v1/reviewer.proto\"\x9c\x02\n" +
 	"\aGenesis\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\"\n" +
@@ -2161,7 +2169,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"signatures\"N\n" +
 	"\x12SuccessorSignature\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xa1\x05\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xde\x05\n" +
 	"\rConfiguration\x124\n" +
 	"\n" +
 	"validators\x18\x01 \x03(\v2\x14.declog.v1.ValidatorR\n" +
@@ -2182,7 +2190,8 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"exemptions\x18\x15 \x01(\v2\x18.declog.v1.ExemptionListR\n" +
 	"exemptions\x12)\n" +
 	"\x10observed_domains\x18\x1e \x03(\tR\x0fobservedDomains\x12)\n" +
-	"\x10protocol_version\x182 \x01(\rR\x0fprotocolVersion\"Z\n" +
+	"\x10protocol_version\x182 \x01(\rR\x0fprotocolVersion\x12;\n" +
+	"\rclient_groups\x18F \x03(\v2\x16.declog.v1.ClientGroupR\fclientGroups\"Z\n" +
 	"\vOperatorSet\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.declog.v1.OperatorR\amembers\x12\x1c\n" +
 	"\tthreshold\x18\x02 \x01(\rR\tthreshold\"=\n" +
@@ -2397,6 +2406,7 @@ var file_declog_v1_genesis_proto_goTypes = []any{
 	(*LegalHold)(nil),          // 23: declog.v1.LegalHold
 	(*ReviewerTeam)(nil),       // 24: declog.v1.ReviewerTeam
 	(*ExemptionList)(nil),      // 25: declog.v1.ExemptionList
+	(*ClientGroup)(nil),        // 26: declog.v1.ClientGroup
 }
 var file_declog_v1_genesis_proto_depIdxs = []int32{
 	4,  // 0: declog.v1.Genesis.configuration:type_name -> declog.v1.Configuration
@@ -2412,30 +2422,31 @@ var file_declog_v1_genesis_proto_depIdxs = []int32{
 	24, // 10: declog.v1.Configuration.reviewer_teams:type_name -> declog.v1.ReviewerTeam
 	23, // 11: declog.v1.Configuration.legal_holds:type_name -> declog.v1.LegalHold
 	25, // 12: declog.v1.Configuration.exemptions:type_name -> declog.v1.ExemptionList
-	6,  // 13: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
-	7,  // 14: declog.v1.Membership.validators:type_name -> declog.v1.Validator
-	11, // 15: declog.v1.Membership.parameters:type_name -> declog.v1.Parameters
-	0,  // 16: declog.v1.Client.roles:type_name -> declog.v1.Role
-	22, // 17: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
-	14, // 18: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
-	13, // 19: declog.v1.Policy.lists:type_name -> declog.v1.PolicyList
-	15, // 20: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
-	15, // 21: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
-	21, // 22: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
-	19, // 23: declog.v1.Profile.panels:type_name -> declog.v1.PanelSet
-	17, // 24: declog.v1.Profile.zone_stages:type_name -> declog.v1.ZoneStageSet
-	18, // 25: declog.v1.ZoneStageSet.stages:type_name -> declog.v1.ZoneStage
-	15, // 26: declog.v1.PanelSet.reach:type_name -> declog.v1.Histogram
-	20, // 27: declog.v1.PanelSet.steps:type_name -> declog.v1.WideningStep
-	15, // 28: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
-	15, // 29: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
-	15, // 30: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
-	15, // 31: declog.v1.LineageProfile.unusable_remainder:type_name -> declog.v1.Histogram
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	26, // 13: declog.v1.Configuration.client_groups:type_name -> declog.v1.ClientGroup
+	6,  // 14: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
+	7,  // 15: declog.v1.Membership.validators:type_name -> declog.v1.Validator
+	11, // 16: declog.v1.Membership.parameters:type_name -> declog.v1.Parameters
+	0,  // 17: declog.v1.Client.roles:type_name -> declog.v1.Role
+	22, // 18: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
+	14, // 19: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
+	13, // 20: declog.v1.Policy.lists:type_name -> declog.v1.PolicyList
+	15, // 21: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
+	15, // 22: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
+	21, // 23: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
+	19, // 24: declog.v1.Profile.panels:type_name -> declog.v1.PanelSet
+	17, // 25: declog.v1.Profile.zone_stages:type_name -> declog.v1.ZoneStageSet
+	18, // 26: declog.v1.ZoneStageSet.stages:type_name -> declog.v1.ZoneStage
+	15, // 27: declog.v1.PanelSet.reach:type_name -> declog.v1.Histogram
+	20, // 28: declog.v1.PanelSet.steps:type_name -> declog.v1.WideningStep
+	15, // 29: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
+	15, // 30: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
+	15, // 31: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
+	15, // 32: declog.v1.LineageProfile.unusable_remainder:type_name -> declog.v1.Histogram
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_genesis_proto_init() }
@@ -2443,6 +2454,7 @@ func file_declog_v1_genesis_proto_init() {
 	if File_declog_v1_genesis_proto != nil {
 		return
 	}
+	file_declog_v1_clientgroup_proto_init()
 	file_declog_v1_exemption_proto_init()
 	file_declog_v1_reviewer_proto_init()
 	type x struct{}

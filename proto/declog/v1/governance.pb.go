@@ -351,6 +351,8 @@ type Operation struct {
 	//	*Operation_DrawSample
 	//	*Operation_SetProtocolVersion
 	//	*Operation_SetParameters
+	//	*Operation_SetClientGroup
+	//	*Operation_RemoveClientGroup
 	Body          isOperation_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -600,6 +602,24 @@ func (x *Operation) GetSetParameters() *Parameters {
 	return nil
 }
 
+func (x *Operation) GetSetClientGroup() *ClientGroup {
+	if x != nil {
+		if x, ok := x.Body.(*Operation_SetClientGroup); ok {
+			return x.SetClientGroup
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetRemoveClientGroup() string {
+	if x != nil {
+		if x, ok := x.Body.(*Operation_RemoveClientGroup); ok {
+			return x.RemoveClientGroup
+		}
+	}
+	return ""
+}
+
 type isOperation_Body interface {
 	isOperation_Body()
 }
@@ -709,6 +729,15 @@ type Operation_SetParameters struct {
 	SetParameters *Parameters `protobuf:"bytes,51,opt,name=set_parameters,json=setParameters,proto3,oneof"`
 }
 
+type Operation_SetClientGroup struct {
+	// Adds a group, or replaces the one with its name.
+	SetClientGroup *ClientGroup `protobuf:"bytes,70,opt,name=set_client_group,json=setClientGroup,proto3,oneof"`
+}
+
+type Operation_RemoveClientGroup struct {
+	RemoveClientGroup string `protobuf:"bytes,71,opt,name=remove_client_group,json=removeClientGroup,proto3,oneof"`
+}
+
 func (*Operation_SetPolicy) isOperation_Body() {}
 
 func (*Operation_InstallProfile) isOperation_Body() {}
@@ -754,6 +783,10 @@ func (*Operation_DrawSample) isOperation_Body() {}
 func (*Operation_SetProtocolVersion) isOperation_Body() {}
 
 func (*Operation_SetParameters) isOperation_Body() {}
+
+func (*Operation_SetClientGroup) isOperation_Body() {}
+
+func (*Operation_RemoveClientGroup) isOperation_Body() {}
 
 // SampleDraw adds random earlier observations to those that a calibration must use.
 // Its seed is H("sample-seed", secret, entry).
@@ -1799,8 +1832,10 @@ type ConfigurationHeader struct {
 	LegalHoldsDigest []byte `protobuf:"bytes,21,opt,name=legal_holds_digest,json=legalHoldsDigest,proto3" json:"legal_holds_digest,omitempty"`
 	// Empty without exemptions.
 	ExemptionsDigest []byte `protobuf:"bytes,22,opt,name=exemptions_digest,json=exemptionsDigest,proto3" json:"exemptions_digest,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Empty without groups of clients.
+	ClientGroupsDigest []byte `protobuf:"bytes,23,opt,name=client_groups_digest,json=clientGroupsDigest,proto3" json:"client_groups_digest,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ConfigurationHeader) Reset() {
@@ -1927,6 +1962,13 @@ func (x *ConfigurationHeader) GetLegalHoldsDigest() []byte {
 func (x *ConfigurationHeader) GetExemptionsDigest() []byte {
 	if x != nil {
 		return x.ExemptionsDigest
+	}
+	return nil
+}
+
+func (x *ConfigurationHeader) GetClientGroupsDigest() []byte {
+	if x != nil {
+		return x.ClientGroupsDigest
 	}
 	return nil
 }
@@ -2224,7 +2266,7 @@ var File_declog_v1_governance_proto protoreflect.FileDescriptor
 
 const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
-	"\x1adeclog/v1/governance.proto\x12\tdeclog.v1\x1a\x15declog/v1/drift.proto\x1a\x19declog/v1/exemption.proto\x1a\x17declog/v1/genesis.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\x1a\x19declog/v1/redaction.proto\x1a\x1bdeclog/v1/restriction.proto\x1a\x18declog/v1/reviewer.proto\"\xa5\x05\n" +
+	"\x1adeclog/v1/governance.proto\x12\tdeclog.v1\x1a\x1bdeclog/v1/clientgroup.proto\x1a\x15declog/v1/drift.proto\x1a\x19declog/v1/exemption.proto\x1a\x17declog/v1/genesis.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\x1a\x19declog/v1/redaction.proto\x1a\x1bdeclog/v1/restriction.proto\x1a\x18declog/v1/reviewer.proto\"\xa5\x05\n" +
 	"\x06Action\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x128\n" +
@@ -2251,7 +2293,8 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x14.declog.v1.OperationR\n" +
 	"operations\x121\n" +
-	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\xe5\t\n" +
+	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\xdb\n" +
+	"\n" +
 	"\tOperation\x122\n" +
 	"\n" +
 	"set_policy\x18\x01 \x01(\v2\x11.declog.v1.PolicyH\x00R\tsetPolicy\x12=\n" +
@@ -2282,7 +2325,9 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\vdraw_sample\x18  \x01(\v2\x15.declog.v1.SampleDrawH\x00R\n" +
 	"drawSample\x122\n" +
 	"\x14set_protocol_version\x182 \x01(\rH\x00R\x12setProtocolVersion\x12>\n" +
-	"\x0eset_parameters\x183 \x01(\v2\x15.declog.v1.ParametersH\x00R\rsetParametersB\x06\n" +
+	"\x0eset_parameters\x183 \x01(\v2\x15.declog.v1.ParametersH\x00R\rsetParameters\x12B\n" +
+	"\x10set_client_group\x18F \x01(\v2\x16.declog.v1.ClientGroupH\x00R\x0esetClientGroup\x120\n" +
+	"\x13remove_client_group\x18G \x01(\tH\x00R\x11removeClientGroupB\x06\n" +
 	"\x04body\"Y\n" +
 	"\n" +
 	"SampleDraw\x12\x16\n" +
@@ -2367,7 +2412,7 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\ventry_index\x18\x02 \x01(\x04R\n" +
 	"entryIndex\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xad\x04\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xdf\x04\n" +
 	"\x13ConfigurationHeader\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\x0ejudge_versions\x18\x02 \x03(\v2\x17.declog.v1.JudgeVersionR\rjudgeVersions\x12 \n" +
@@ -2386,7 +2431,8 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\tteam_root\x18= \x01(\fR\bteamRoot\x12+\n" +
 	"\x11membership_digest\x18\x14 \x01(\fR\x10membershipDigest\x12,\n" +
 	"\x12legal_holds_digest\x18\x15 \x01(\fR\x10legalHoldsDigest\x12+\n" +
-	"\x11exemptions_digest\x18\x16 \x01(\fR\x10exemptionsDigest\"Q\n" +
+	"\x11exemptions_digest\x18\x16 \x01(\fR\x10exemptionsDigest\x120\n" +
+	"\x14client_groups_digest\x18\x17 \x01(\fR\x12clientGroupsDigest\"Q\n" +
 	"\x05Route\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x120\n" +
 	"\atargets\x18\x02 \x03(\v2\x16.declog.v1.RouteTargetR\atargets\"u\n" +
@@ -2465,13 +2511,14 @@ var file_declog_v1_governance_proto_goTypes = []any{
 	(*LegalHold)(nil),              // 35: declog.v1.LegalHold
 	(*ExemptionList)(nil),          // 36: declog.v1.ExemptionList
 	(*Parameters)(nil),             // 37: declog.v1.Parameters
-	(*Operator)(nil),               // 38: declog.v1.Operator
-	(*Validator)(nil),              // 39: declog.v1.Validator
-	(*DriftEvidence)(nil),          // 40: declog.v1.DriftEvidence
-	(*Proposal)(nil),               // 41: declog.v1.Proposal
-	(*Configuration)(nil),          // 42: declog.v1.Configuration
-	(*Membership)(nil),             // 43: declog.v1.Membership
-	(*OperatorSet)(nil),            // 44: declog.v1.OperatorSet
+	(*ClientGroup)(nil),            // 38: declog.v1.ClientGroup
+	(*Operator)(nil),               // 39: declog.v1.Operator
+	(*Validator)(nil),              // 40: declog.v1.Validator
+	(*DriftEvidence)(nil),          // 41: declog.v1.DriftEvidence
+	(*Proposal)(nil),               // 42: declog.v1.Proposal
+	(*Configuration)(nil),          // 43: declog.v1.Configuration
+	(*Membership)(nil),             // 44: declog.v1.Membership
+	(*OperatorSet)(nil),            // 45: declog.v1.OperatorSet
 }
 var file_declog_v1_governance_proto_depIdxs = []int32{
 	1,  // 0: declog.v1.Action.change:type_name -> declog.v1.ConfigurationChange
@@ -2499,37 +2546,38 @@ var file_declog_v1_governance_proto_depIdxs = []int32{
 	36, // 22: declog.v1.Operation.set_exemptions:type_name -> declog.v1.ExemptionList
 	3,  // 23: declog.v1.Operation.draw_sample:type_name -> declog.v1.SampleDraw
 	37, // 24: declog.v1.Operation.set_parameters:type_name -> declog.v1.Parameters
-	5,  // 25: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
-	38, // 26: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
-	7,  // 27: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
-	39, // 28: declog.v1.Member.validator:type_name -> declog.v1.Validator
-	40, // 29: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
-	41, // 30: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
-	0,  // 31: declog.v1.Governance.action:type_name -> declog.v1.Action
-	15, // 32: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
-	17, // 33: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
-	42, // 34: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
-	18, // 35: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
-	43, // 36: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
-	44, // 37: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
-	15, // 38: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
-	9,  // 39: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
-	22, // 40: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
-	20, // 41: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
-	18, // 42: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
-	32, // 43: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
-	24, // 44: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
-	21, // 45: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
-	24, // 46: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
-	30, // 47: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
-	33, // 48: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
-	34, // 49: declog.v1.ConfigurationExcerpt.team:type_name -> declog.v1.ReviewerTeam
-	24, // 50: declog.v1.ConfigurationExcerpt.team_proof:type_name -> declog.v1.LeafProof
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	38, // 25: declog.v1.Operation.set_client_group:type_name -> declog.v1.ClientGroup
+	5,  // 26: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
+	39, // 27: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
+	7,  // 28: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
+	40, // 29: declog.v1.Member.validator:type_name -> declog.v1.Validator
+	41, // 30: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
+	42, // 31: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
+	0,  // 32: declog.v1.Governance.action:type_name -> declog.v1.Action
+	15, // 33: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
+	17, // 34: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
+	43, // 35: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
+	18, // 36: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
+	44, // 37: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
+	45, // 38: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
+	15, // 39: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
+	9,  // 40: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
+	22, // 41: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
+	20, // 42: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
+	18, // 43: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
+	32, // 44: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
+	24, // 45: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
+	21, // 46: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
+	24, // 47: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
+	30, // 48: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
+	33, // 49: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
+	34, // 50: declog.v1.ConfigurationExcerpt.team:type_name -> declog.v1.ReviewerTeam
+	24, // 51: declog.v1.ConfigurationExcerpt.team_proof:type_name -> declog.v1.LeafProof
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_governance_proto_init() }
@@ -2537,6 +2585,7 @@ func file_declog_v1_governance_proto_init() {
 	if File_declog_v1_governance_proto != nil {
 		return
 	}
+	file_declog_v1_clientgroup_proto_init()
 	file_declog_v1_drift_proto_init()
 	file_declog_v1_exemption_proto_init()
 	file_declog_v1_genesis_proto_init()
@@ -2581,6 +2630,8 @@ func file_declog_v1_governance_proto_init() {
 		(*Operation_DrawSample)(nil),
 		(*Operation_SetProtocolVersion)(nil),
 		(*Operation_SetParameters)(nil),
+		(*Operation_SetClientGroup)(nil),
+		(*Operation_RemoveClientGroup)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
