@@ -65,3 +65,60 @@ In three of those runs, one generator lagged by 1.2 to 2.1 s and set the p99, wh
 A generator touches 320 MiB before its run, but under the commands' GC percent of 400 its heap outgrew that. It now runs at 100, with a larger ballast.
 Locally at 200/s for 17 s, the faults fell from 62,164, 62,623 and 54,560 to 23,236, 18,149 and 22,740. The CPU-ms per proposal rose from 3.49, 3.19 and 3.58 to 3.55, 3.54 and 3.69.
 **This changes the benchmark and not the product**, release 0.5 lacks it, and its effect on many machines was not measured.
+
+## A second pass
+
+### Where a burst's time goes
+
+These are the samples of one run of 120 s on 64 VMs at 2,000/s, before the changes below. The upload ends when the ingress acknowledges the request. Each cell has the p50 and the p99 in ms.
+
+| Proposals | Upload | From there to the verified receipt |
+|---|---|---|
+| Single | 6; 25 | 150; 266 |
+| Single, new client | 12; 49 | 151; 321 |
+| Burst of 100 or more, busiest client, whose connections are open | 38; 97 | 183; 270 |
+| The same, other clients | 41; 125 | 187; 315 |
+| The same, new client | 69; 143 | 174; 346 |
+
+- **Half of a burst's extra 72 ms is the client's CPU time.** It leaves at about 2.5 proposals per ms, which is about 3 ms of the eight virtual CPUs for each. The busiest client opens no connections and is only 3 ms faster, so handshakes are not the cause. Its windows exceed a whole burst.
+- **The other half is in the cluster.** It is the same in each quarter of a burst, 182 to 188 ms, so it looks like longer rounds and not like a queue at the ingress. A burst of 200 is 10 CPU-seconds of work for 256 cores, of which a third are idle.
+- **A single proposal spends about 6 ms before its ingress**, of which 2 ms are a round trip and about 2 ms the client's work. The receipt's 43 signatures take 0.7 ms.
+- The p99 was 322 ms. With a quarter of each upload subtracted it is 309, with half 297, and with all of it 278. That is an upper bound of the gain, because a faster burst also hits the cluster harder.
+- Two pairs of overlapping bursts made up a third of the slowest 1%.
+
+### Changes
+
+The machine was busy, and runs of one build differed by up to a factor of three. So one process scanned the same 1,800 bundles with the old and the new code in alternating groups of 12. The table has the median ratio of two such runs.
+
+| Change | Its own gain |
+|---|---|
+| The pass that indexes a text also finds its rare symbols, which replaces up to 30 searches. A keyword's candidate costs one comparison. A digest in JSON is not examined as a group | 0.88 and 0.89 of the time. In separate processes, `BenchmarkScanProposal/typical` went from 1,661, 1,039, 942 to 1,072, 801, 832 µs |
+| The rule for Terraform objects needs one of five literals | To 0.83 and 0.83 |
+| A call grows its stack once, while that is shallow | Copying stacks fell from 5.8% to 3.0% of a generator's profile, in one run each |
+| A new client's burst scans while it waits for its first hint | **None shown.** The upload p50 of a burst of 60 on loopback was 96, 41, 69 ms before and 113, 65, 53 ms after, on a busy machine. It needs a real round trip, where the table above bounds it by 28 ms |
+
+The old and the new scan gave the same result and counted the same work for 150,000 generated texts, of which 100,209 had a finding, and in 179,000 runs of a fuzzer. After the second change, 40,000 of those texts were compared again. That change lowers the counted work near its keywords, so fewer items are refused as too costly.
+
+For the whole generator, the old and the new build ran at the same time against one cluster, so that both had the same neighbors. Each sent 40 proposals per second for 20 s with its own seed, a rate at which first connections weigh more than usual.
+
+| Build | CPU-ms per proposal |
+|---|---|
+| Before | 6.75, 6.74, 6.03 |
+| All changes | 5.93, 5.64, 5.35 |
+| All but the stack's | 6.70, 6.52, 5.70 |
+
+The last row suggests a larger gain from the stack than the profile does. The seeds differ, so we trust only the total of 11% to 16%.
+
+On the VMs, the mean over the generators was 4.5 CPU-ms in a run of 75 s and 4.1 in one of 125 s, both before these changes. A run of 65 s with the first and the third had 4.8, from 3.3 to 6.0 by generator.
+The hosts differ by more than the gain, and no pair of runs alternated there. **So the target of 4.5 is not shown to hold, and the aim of 3.5 is missed.** Only the busiest client, whose connections and checkpoints serve many proposals, takes 3.1 to 3.3.
+
+### What failed, and what stands in the way
+
+| Option | Result |
+|---|---|
+| The filter for groups skips those that other symbols of base64 enclose, which halves its iterations | Built, and equal to the naive search. 0.87 and 0.82 of the time, against 0.83 and 0.83 without it. Removed |
+| Vector instructions | Not built. The passes over all bytes are only a quarter of the scan, so assembly could save a computed 8% of a client's time |
+| One cache of checkpoints for the process | Still not built. It would save an estimated 0.3 ms per proposal in the generator, and nothing in a real client |
+
+A typical bundle has 34 KB of new text with about 1,000 candidates for a keyword, 870 for a group, and 1,000 decodings of digests and their neighbors. Each takes 30 to 200 ns. No function has over a tenth of the scan, and the scan is about 30% of the client.
+Another factor of two needs a scan that decodes less, such as one that takes 64 hexadecimal digits for a digest. That would no longer find the same secrets.

@@ -21,18 +21,21 @@ It is off by default, because each copy has its own connections and retry budget
 
 ## What readers and gates cost
 
-One validator of four, at 450 small proposals and about 415 claims per second, with 3 followers and 32 readers. Of a validator's work at the peak, that is half of the random reads, a tenth of the followed entries and a fifth of the claims.
+The merged profile of eight followers among 64 VMs, in 12 s of `peak` at 2,000 proposals and 1,900 claims per second:
 
-| Work | CPU time in 25 s, of 17.1 s | Each |
+| Work | Share of the CPU time | Each |
 |---|---|---|
-| `ReadLog`, `GetDecision` and `Search`, without HTTP | 0.05 s | |
-| Verifying the claims of blocks | 0.28 s | About 27 µs, at every validator |
-| Applying them, on the loop | 0.46 s | About 45 µs, at every validator |
+| `ReadLog` and `GetDecision`, without HTTP | 0.5% | |
+| Verifying the claims of blocks, mostly on a worker while the block is synced | 4.3% | 32 µs, at every validator |
+| Applying them, on the loop | 3.5% | 27 µs, at every validator |
 
-The generator lagged in that run, so the followers read only three quarters of the entries. We had expected the reads to matter, because each passes the loop. Even ten times that work would be 0.02 cores.
-The claims do: 2,000 per second are 40 per block, or a computed 3 ms before each vote. Their profile is flat, and no validator may skip a signature.
+We had expected the reads to matter, because each passes the loop. They do not, so nothing was changed for them.
+The claims do: 40 in a block add a computed 1.1 ms to its execution, and a voter's execution took 3.4 ms instead of 1.7. Their profile is flat, and no validator may skip a signature.
 
 With 16 validators, 100 proposals per second and 2,000 readers, who reached 590 reads per second, the writers' p99 was 678 ms against 705 ms without readers. A read caused 0.1 messages between validators. That is one run.
 An idle log [still polls](reads-without-polls.md) for reads. It has no writer to delay.
 
-A generator spends about 20 µs on each followed entry. With 100 followers and 4,000 entries per second, that is a computed 1 core in each of eight generators, and 0.5 more for the checkpoints.
+## The readers' own CPU time
+
+A generator spends about 20 µs on each followed entry. In that run, followers, readers and gates raised a generator's CPU time per proposal from about 4 to 12 ms. Three of eight generators then lagged, by a p99 of 55 to 633 ms, and set the writers' p99 of 902 ms. The other five had 391 to 470 ms.
+Real followers do not share a garbage collector with the writers, so `--reading-generators` gives them processes of their own. **That changes the benchmark and not the product.**
