@@ -63,15 +63,24 @@ func (p *pool) scanInTurn(ctx context.Context, request Request, ingress *endpoin
 	if ingress == nil || request.Bundle.GetSize() > smallUploadBytes {
 		return request.scanForSecrets(ctx)
 	}
-	ingress.scanSlots <- struct{}{}
-	p.scanSlots <- struct{}{}
-	err := request.scanInSlot(ctx)
-	<-p.scanSlots
-	<-ingress.scanSlots
+	err := runInSlot(ctx, ingress.scanSlots, func() error {
+		return runInSlot(ctx, p.scanSlots, func() error { return request.scanInSlot(ctx) })
+	})
 	if errors.Is(err, secrets.ErrWorkLimit) {
 		return request.scanForSecrets(ctx)
 	}
 	return err
+}
+
+// runInSlot calls run while it has an element in slots, unless ctx ends first.
+func runInSlot(ctx context.Context, slots chan struct{}, run func() error) error {
+	select {
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
+		return run()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // scanInSlot bounds the time for which a scan holds a slot.
@@ -94,6 +103,8 @@ func (p *pool) scanBeforeFirstHint(ctx context.Context, request Request) (isClea
 	}
 	select {
 	case <-current.steering.hasHint:
+		return false
+	case <-ctx.Done():
 		return false
 	case p.scanSlots <- struct{}{}:
 		defer func() { <-p.scanSlots }()

@@ -88,3 +88,20 @@ func TestNewClientScansWhileItAwaitsItsFirstHint(t *testing.T) {
 		}
 	})
 }
+
+func TestSubmissionLeavesTheQueueOfScansAtItsDeadline(t *testing.T) {
+	t.Parallel()
+	getFixture()
+	synctest.Test(t, func(t *testing.T) {
+		c, validators := newInProcessCluster(newMockLog(), answerHonestly)
+		for range cap(c.pool.scanSlots) {
+			c.pool.scanSlots <- struct{}{}
+		}
+		_, err := c.Submit(newContext(t, time.Second), newRequest("a"))
+		if !errors.Is(err, context.DeadlineExceeded) || countSubmits(validators) != 0 {
+			t.Errorf("error is %v after %d uploads, expected the deadline and none", err, countSubmits(validators))
+		}
+		<-c.pool.scanSlots
+		requireDecision(t, c, "b")
+	})
+}

@@ -122,3 +122,7 @@ The hosts differ by more than the gain, and no pair of runs alternated there. **
 
 A typical bundle has 34 KB of new text with about 1,000 candidates for a keyword, 870 for a group, and 1,000 decodings of digests and their neighbors. Each takes 30 to 200 ns. No function has over a tenth of the scan, and the scan is about 30% of the client.
 Another factor of two needs a scan that decodes less, such as one that takes 64 hexadecimal digits for a digest. That would no longer find the same secrets.
+
+### A deadline in the queue for scans
+
+In a run whose generator was starved of CPU time, calls with a timeout of 3 s returned after 13 s. A submission waited for its scan without regard to its context, and each expired one still had to take and return both slots. It now leaves the queue at its deadline.
