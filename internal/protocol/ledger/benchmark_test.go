@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"runtime/pprof"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,21 +21,28 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// The benchmarks run 2,000 proposals/s on 64 validators, with a block every 20 ms.
-const (
-	attemptsPerBlock    = 40
-	blockIntervalMs     = 20
-	batchIntervalBlocks = 2
-)
+// The benchmarks have 64 validators, and a block every 20 ms.
+const attemptsPerBlock, blockIntervalMs, batchIntervalBlocks = 40, 20, 2
+
+type steadyLoad struct {
+	name                           string
+	attemptsPerBlock, warmupBlocks int
+	latency                        judgeLatency
+	// hasGates adds a claim and its result for every commit.
+	hasGates bool
+}
+
+var steadyLoads = []steadyLoad{
+	{"2000", 40, 100, judgeLatency{3, 3, 1}, false},
+	{"4000", 80, 100, judgeLatency{3, 3, 1}, false},
+	{"gates", 40, 100, judgeLatency{3, 3, 1}, true},
+	{"slow-judges", 40, 300, judgeLatency{50, 250, 1}, false},
+	{"stragglers", 40, 150, judgeLatency{3, 15, 8}, false},
+}
 
 // judgeLatency is the range of blocks between an attempt and a validator's vote.
 // Every seventh validator takes stragglerFactor times as long.
-type judgeLatency struct {
-	name                      string
-	min, max, stragglerFactor uint64
-}
-
-var judgeLatencies = []judgeLatency{{"fast-judges", 3, 3, 1}, {"slow-judges", 50, 250, 1}, {"stragglers", 3, 15, 8}}
+type judgeLatency struct{ min, max, stragglerFactor uint64 }
 
 func (j judgeLatency) drawBlockCount(random *rand.Rand, validator int) uint64 {
 	blockCount := j.min + random.Uint64N(j.max-j.min+1)
@@ -61,7 +71,7 @@ type testBlock struct {
 // buildSteadyLoad returns blocks in which each validator stores every attempt and its panel votes on it. All vote on one in 40, and one of them rejects it.
 // Each endorsement cites one of two records for the second obligation.
 // Votes leave at every batchIntervalBlocks-th height.
-func buildSteadyLoad(blockCount int, latency judgeLatency) (*genesistest.Fixture, []testBlock) {
+func buildSteadyLoad(blockCount int, load steadyLoad) (*genesistest.Fixture, []testBlock) {
 	fixture := genesistest.NewWithPanels(validatorCount, signingtest.Verifier{})
 	fixture.Log.Committee.Verifier = acceptingVerifier{}
 	c, random := newChain(fixture), rand.New(rand.NewPCG(1, 2))
@@ -74,11 +84,11 @@ func buildSteadyLoad(blockCount int, latency judgeLatency) (*genesistest.Fixture
 		scheduled[height][validator] = append(scheduled[height][validator], statement)
 	}
 	var blocks []testBlock
-	previous := &Batch{}
+	previous, gates := &Batch{}, steadyGates{ledger: New(fixture.Log), claims: map[uint64][]*pb.SignedClaim{}}
 	for range blockCount {
 		var ids []signing.Digest
 		var panels []validatorset.Set
-		for index := range attemptsPerBlock {
+		for index := range load.attemptsPerBlock {
 			name := fmt.Sprintf("%08d-%02d", c.height, index)
 			proposal := newProposal("request-"+name, fmt.Sprint("network/", resourceRanks.Uint64()))
 			proposal.Change.Content = strings.Replace(proposal.GetChange().GetContent(), "release", name, 1)
@@ -86,7 +96,8 @@ func buildSteadyLoad(blockCount int, latency judgeLatency) (*genesistest.Fixture
 			attempt, resource := c.newAttempt(proposal, 60_000), proposal.GetChange().GetResource()
 			attempt.EvidenceSummary = bundle.SummarizeEvidence(&pb.Manifest{Items: []*pb.Item{
 				{Kind: "approval", Attestation: &pb.Attestation{Attestor: "approval-service", Resource: resource, IssuedAtMs: c.nowMs - random.Int64N(3_600_000), SingleUse: true}},
-				{Kind: "reachability", Attestation: &pb.Attestation{Attestor: "network-analyzer", Resource: resource, IssuedAtMs: c.nowMs - random.Int64N(600_000)}},
+				{Kind: "reachability", Attestation: &pb.Attestation{Attestor: "network-analyzer", Resource: resource, IssuedAtMs: c.nowMs - random.Int64N(600_000),
+					DependsOn: []string{"vpc/" + name, "subnet/" + name, "route/" + name}}},
 			}}, resource)
 			attempt.ItemFingerprints = make([]byte, 210)
 			_, _ = randomBytes.Read(attempt.ItemFingerprints)
@@ -99,18 +110,20 @@ func buildSteadyLoad(blockCount int, latency judgeLatency) (*genesistest.Fixture
 		}
 		queueSteadyRationales(c, previous)
 		header, payload := c.buildBlock(blockIntervalMs)
-		previous = DecodeBatch(payload)
+		if previous = DecodeBatch(payload); load.hasGates {
+			gates.queueClaims(c, gates.ledger.Execute(header, previous))
+		}
 		blocks = append(blocks, testBlock{header, payload})
 		for number, id := range ids {
 			for validator := range validatorCount {
 				vote := newEndorsement("")
 				vote.Citations[1].Location = fmt.Sprint("/", random.IntN(2))
-				if number == 0 && validator == int(c.height%validatorCount) {
+				if number%40 == 0 && validator == int(c.height%validatorCount) {
 					vote = newRejection("/findings/0")
 				}
-				isMember := number == 0 || panels[number].Contains(validator)
+				isMember := number%40 == 0 || panels[number].Contains(validator)
 				stored := ballot.Statement{Position: c.positions[id], AttemptID: id, Stored: true, Checked: validator%6 == 0}
-				if height := c.height + latency.drawBlockCount(random, validator); isMember {
+				if height := c.height + load.latency.drawBlockCount(random, validator); isMember {
 					height += batchIntervalBlocks - 1 - (height-1)%batchIntervalBlocks
 					scheduleStatement(height, validator,
 						ballot.Statement{Position: stored.Position, AttemptID: id, Vote: vote})
@@ -146,53 +159,110 @@ func queueSteadyRationales(c *chain, previous *Batch) {
 	}
 }
 
+// steadyGates claims each commit two blocks after it, and records its result three blocks after the grant.
+type steadyGates struct {
+	ledger *Ledger
+	claims map[uint64][]*pb.SignedClaim
+}
+
+func (g *steadyGates) queueClaims(c *chain, result *Result) {
+	for _, appended := range result.Entries {
+		entry, record := appended.Entry, appended.Entry.GetClaim()
+		if entry.GetDecision().GetOutcome() == committed {
+			g.claims[c.height+1] = append(g.claims[c.height+1], c.signClaim(acquireKind, proposerName, entry.GetIndex()))
+		} else if record.GetClaim().GetKind() == acquireKind && record.GetDenial() == accepted {
+			g.claims[c.height+2] = append(g.claims[c.height+2],
+				c.signClaim(resultApplied, proposerName, record.GetClaim().GetEntryIndexes()...))
+		}
+	}
+	for claims := range slices.Chunk(g.claims[c.height], 8) {
+		c.queueClaims(len(c.extraBallots), claims...)
+	}
+	delete(g.claims, c.height)
+}
+
 // BenchmarkSteadyLoad reports the cost of each stage per proposal, which has its panel's votes and 64 acknowledgements.
+// Only the stage execute lies on a round's critical path. It leaves out the signatures.
 func BenchmarkSteadyLoad(b *testing.B) {
-	const warmupBlocks, measuredBlocks = 250, 250
-	for _, latency := range judgeLatencies {
-		fixture, blocks := buildSteadyLoad(warmupBlocks+measuredBlocks, latency)
-		b.Run(latency.name, func(b *testing.B) {
-			durations := map[string]time.Duration{}
+	const measuredBlocks = 200
+	for _, load := range steadyLoads {
+		b.Run(load.name, func(b *testing.B) {
+			fixture, blocks := buildSteadyLoad(load.warmupBlocks+measuredBlocks, load)
+			timer, proposalCount := newStageTimer(), measuredBlocks*load.attemptsPerBlock
 			var l *Ledger
-			b.ReportAllocs()
 			for b.Loop() {
 				l = New(fixture.Log)
-				for _, block := range blocks[:warmupBlocks] {
+				for _, block := range blocks[:load.warmupBlocks] {
 					l.Execute(block.header, DecodeBatch(block.payload))
 				}
-				for _, block := range blocks[warmupBlocks:] {
-					executeInStages(l, block, durations)
+				for _, block := range blocks[load.warmupBlocks:] {
+					timer.executeInStages(l, block)
 				}
-				if decidedCount := l.frontier.End(); decidedCount < measuredBlocks*attemptsPerBlock*9/10 {
+				if decidedCount := l.frontier.End(); decidedCount < uint64(proposalCount*9/10) {
 					b.Fatalf("only %d proposals are decided", decidedCount)
 				}
-				start := time.Now()
-				l.buildSnapshot()
-				durations["snapshot"] += time.Since(start)
+				timer.measureStage("snapshot", func() { l.buildSnapshot() })
 			}
-			for _, stage := range []string{"decode", "inspect", "prepare", "execute"} {
-				b.ReportMetric(durations[stage].Seconds()*1e6/float64(b.N*measuredBlocks*attemptsPerBlock), stage+"-us/proposal")
-			}
-			b.ReportMetric(durations["snapshot"].Seconds()*1e3/float64(b.N), "snapshot-ms")
-			b.Logf("snapshot digest is %s", l.buildSnapshot().Digest)
+			timer.reportStages(b, proposalCount)
+			b.ReportMetric(timer.durations["snapshot"].Seconds()*1e3/float64(b.N), "snapshot-ms")
 			b.ReportMetric(float64(l.CountPending()), "pending")
-			b.ReportMetric(float64(len(blocks[len(blocks)-1].payload))/attemptsPerBlock, "payload-B/proposal")
 		})
 	}
 }
 
-// executeInStages adds the time of each stage to durations. Only the last stage needs the loop.
-func executeInStages(l *Ledger, block testBlock, durations map[string]time.Duration) {
-	measureStage := func(stage string, run func()) {
-		start := time.Now()
-		run()
-		durations[stage] += time.Since(start)
+// stageTimer evicts the caches between the stages, as the evidence of a validator does. With warm ones, a block takes
+// a third of the time that it takes in a cluster.
+type stageTimer struct {
+	durations map[string]time.Duration
+	traffic   []byte
+}
+
+func newStageTimer() *stageTimer {
+	return &stageTimer{durations: map[string]time.Duration{}, traffic: make([]byte, 32<<20)}
+}
+
+func (s *stageTimer) evictCaches(byteCount int) {
+	const cacheLineBytes = 64
+	for offset := 0; offset < byteCount; offset += cacheLineBytes {
+		s.traffic[offset]++
 	}
+}
+
+func (s *stageTimer) measureStage(stage string, run func()) {
+	start := time.Now()
+	pprof.Do(context.Background(), pprof.Labels("stage", stage), func(context.Context) { run() })
+	s.durations[stage] += time.Since(start)
+}
+
+func (s *stageTimer) executeInStages(l *Ledger, block testBlock) {
 	var batch *Batch
-	measureStage("decode", func() { batch = DecodeBatch(block.payload) })
-	measureStage("inspect", func() { batch.VerifySignatures(l.log) })
-	measureStage("prepare", func() { l.Prepare(block.header.GetHeight(), batch) })
-	measureStage("execute", func() { l.Execute(block.header, batch) })
+	s.evictCaches(len(s.traffic))
+	s.measureStage("decode", func() { batch = DecodeBatch(block.payload) })
+	s.measureStage("inspect", func() { batch.VerifySignatures(l.log) })
+	s.measureStage("prepare", func() { l.Prepare(block.header.GetHeight(), batch) })
+	s.evictCaches(len(s.traffic) / 4)
+	s.measureStage("execute", func() { l.Execute(block.header, batch) })
+}
+
+func (s *stageTimer) reportStages(b *testing.B, proposalCount int) {
+	for _, stage := range []string{"decode", "inspect", "prepare", "execute"} {
+		b.ReportMetric(s.durations[stage].Seconds()*1e6/float64(b.N*proposalCount), stage+"-us")
+	}
+}
+
+// BenchmarkSnapshotOfBacklog reports the time for which a snapshot of 100,000 pending proposals delays a round.
+func BenchmarkSnapshotOfBacklog(b *testing.B) {
+	fixture, blocks := buildSteadyLoad(100, steadyLoad{attemptsPerBlock: 1000, latency: judgeLatency{3, 400, 1}})
+	l := New(fixture.Log)
+	for _, block := range blocks {
+		l.Execute(block.header, DecodeBatch(block.payload))
+	}
+	var snapshot *Snapshot
+	for b.Loop() {
+		snapshot = l.buildSnapshot()
+	}
+	b.ReportMetric(float64(len(slices.Concat(snapshot.Parts...)))/1e6, "MB")
+	b.ReportMetric(float64(l.CountPending()), "pending")
 }
 
 // BenchmarkDuplicateWindow reports the time per key and the heap of a full window at 2,000 decisions/s.
