@@ -26,8 +26,10 @@ func New(indexes ...int) Set {
 // NewRange returns the set of all indexes below validatorCount.
 func NewRange(validatorCount int) Set {
 	var set Set
-	for index := range validatorCount {
-		set.Add(index)
+	for index := range set {
+		if count := validatorCount - 64*index; count > 0 {
+			set[index] = 1<<count - 1 // A shift by 64 or more gives 0.
+		}
 	}
 	return set
 }

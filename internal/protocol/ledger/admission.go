@@ -167,7 +167,7 @@ func (l *Ledger) admitAttempts(batch *Batch) {
 		return
 	}
 	l.positions.addBlock(l.header.GetHeight(), batch.Attempts, l.steadyMs)
-	l.result.Admitted = make([]signing.Digest, 0, len(batch.Attempts))
+	l.result.Admitted = slices.Grow(l.result.Admitted, len(batch.Attempts))
 	candidates := batch.listCandidates(l.log)
 	var limit pendingLimit
 	for offset := range batch.Attempts {
@@ -231,7 +231,8 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 		err = limit.checkIngress(l, ingress, p == nil)
 	}
 	if err == nil {
-		err = l.checkPendingVariants(p, l.current.findDomain(candidate.domain), ordered.Attempt)
+		err = l.checkPendingVariants(p, l.current.findDomain(candidate.domain), signed.GetProposal(),
+			candidate.hasStandingApproval)
 	}
 	if err != nil {
 		return err
@@ -254,6 +255,7 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 		*attempt = Attempt{
 			ID: ordered.ID, ProposalID: p.id, Header: ordered.Attempt, Encoded: ordered.encoded.Attempt, encodedSigned: ordered.encoded.SignedProposal,
 			Position: position, proposal: p, isVerified: rival != nil,
+			hasStandingApproval: candidate.hasStandingApproval,
 		}
 		l.addAttempt(attempt)
 	}
@@ -285,9 +287,9 @@ func (l *Ledger) createProposal(candidate *candidate, ordered *BatchAttempt, pos
 	p := l.spareProposals.takeValue()
 	p.identity, p.signed, p.encodedSigned = candidate.identity, ordered.Attempt.GetSignedProposal(), ordered.encoded.SignedProposal
 	p.configuration, p.domain, p.firstPosition = l.current, l.current.findDomain(candidate.domain), position
-	p.variantKeys = candidate.variantKeys
+	p.variantKeys, p.isCanary = candidate.variantKeys, candidate.isCanary
 	if p.bypassReason = l.findBypassReason(p.domain); p.needsVotes() && !p.isObservation() &&
-		(l.isAtAttemptLimit(p.changeID) || l.hasUsedVariantAttempts(p.domain, p.signed.GetProposal(), mayHaveStandingApproval(ordered.Attempt))) {
+		(l.isAtAttemptLimit(p.changeID) || l.hasUsedVariantAttempts(p.domain, p.signed.GetProposal(), candidate.hasStandingApproval)) {
 		l.limitAttempt(p, ordered.Attempt)
 	}
 	l.addProposal(p)

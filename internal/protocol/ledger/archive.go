@@ -79,6 +79,7 @@ func (l *Ledger) applyAcknowledgements(batch *Batch) {
 			segment.SealedAtMs, segment.SealedAtSteadyClockMs = l.timeMs, l.steadyMs
 			a.catalog = slices.DeleteFunc(slices.Clone(a.catalog), func(other *pb.Segment) bool { return other.GetNumber() >= segment.GetSubtreeFirstNumber() })
 			a.catalog, a.acknowledgements = append(a.catalog, segment), nil
+			l.encodeBundles()
 			a.rationales.removeSealed(segment.GetEndHeight())
 			l.pruneCatalog()
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -62,11 +63,13 @@ func (l *Ledger) getFirstIndexOfBlock() uint64 {
 }
 
 // trackAuthorizations adds and withdraws authorizations for the block's entries, in log order.
+// It leaves the commits after the last governance entry untracked.
 func (l *Ledger) trackAuthorizations() {
 	if l.authorizations.FirstVersion3Height == 0 {
 		l.authorizations.FirstVersion3Height = l.header.GetHeight()
 	}
 	if l.authorizations.FirstVersion5Index == nil {
+		l.trackRefusals()
 		l.upgradeConflicts()
 	}
 	if l.authorizations.FirstFootprintIndex == nil {
@@ -76,13 +79,15 @@ func (l *Ledger) trackAuthorizations() {
 	}
 	for _, appended := range l.result.Entries {
 		entry := appended.Entry
+		if entry.GetGovernance() == nil {
+			continue
+		}
+		l.trackCommits(entry.GetIndex())
 		switch action := entry.GetGovernance().GetAction(); {
-		case entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
-			l.recordCutoff(entry)
-			l.trackCommit(entry)
 		case action.GetResolution().GetApproved():
-			l.recordCutoff(entry)
-			l.trackApproval(entry)
+			pinned := l.FindConfiguration(entry.GetConfiguration().GetSequence())
+			l.recordCutoff(entry.GetIndex(), pinned)
+			l.trackApproval(entry, pinned)
 		case action.GetSuspension() != nil:
 			l.authorizations.withdrawDomain(action.GetSuspension().GetDomain(), entry.GetIndex())
 		case action.GetChange() != nil:
@@ -97,15 +102,14 @@ func (l *Ledger) trackAuthorizations() {
 	}
 	l.pruneAuthorizations()
 	l.pruneConflicts()
-	l.startCutoffs(l.frontier.End())
+	l.startCutoffs(l.getTrackedEndIndex())
 }
 
-func (l *Ledger) trackCommit(entry *pb.Entry) {
+func (l *Ledger) trackCommit(entry *pb.Entry, pinned *genesis.Log) {
 	a, decision, sequence := &l.authorizations, entry.GetDecision(), entry.GetConfiguration().GetSequence()
 	key := groupKey{decision.GetSignedProposal().GetProposal().GetClient(), decision.GetDomain()}
 	number, hasGroup := a.latestGroups[key]
 	if isOpen := hasGroup && !isWithdrawn(a.Groups[number]); !isOpen || a.Groups[number].GetConfigurationSequence() != sequence {
-		pinned := l.FindConfiguration(sequence)
 		if attestors := listAcceptedAttestors(pinned, pinned.FindDomain(key.domain)); !isOpen || !slices.Equal(attestors, a.Groups[number].GetAttestors()) {
 			key.client = strings.Clone(key.client) // The name shares the memory of its whole attempt.
 			number = a.addGroup(&pb.AuthorizationGroup{Client: key.client, Domain: key.domain, Attestors: attestors})
@@ -116,9 +120,8 @@ func (l *Ledger) trackCommit(entry *pb.Entry) {
 	a.pages.setGroup(entry.GetIndex(), number, l.getMonotonicTimeMs())
 }
 
-func (l *Ledger) trackApproval(entry *pb.Entry) {
+func (l *Ledger) trackApproval(entry *pb.Entry, pinned *genesis.Log) {
 	record, index := entry.GetGovernance(), entry.GetIndex()
-	pinned := l.FindConfiguration(entry.GetConfiguration().GetSequence())
 	resolution := record.GetAction().GetResolution()
 	group := &pb.AuthorizationGroup{Client: resolution.GetProposal().GetClient(), LastIndex: index, EscalationIndex: new(resolution.GetEscalationIndex())}
 	assignReviewers(group, record)
@@ -135,7 +138,7 @@ func (l *Ledger) pruneAuthorizations() {
 	a := &l.authorizations
 	previousFloor := a.FloorIndex
 	for len(a.pages) > 0 && l.getMonotonicTimeMs() > l.getPageExpiryMs(a.pages[0]) {
-		a.FloorIndex = min(a.pages[0].getEndIndex(), l.frontier.End())
+		a.FloorIndex = min(a.pages[0].getEndIndex(), l.getTrackedEndIndex())
 		a.retainHolders(a.pages[0])
 		a.pages = slices.Delete(a.pages, 0, 1)
 	}

@@ -62,8 +62,9 @@ type candidate struct {
 	identity
 	domain *genesis.Domain
 	// variantKeys is that of proposal.
-	variantKeys []signing.Digest
-	err         error
+	variantKeys                   []signing.Digest
+	isCanary, hasStandingApproval bool
+	err                           error
 }
 
 // DecodeBatch decodes a block's payload. It skips each malformed ballot, and a malformed payload is an empty batch.
@@ -154,7 +155,11 @@ func inspectAttempt(log *genesis.Log, ordered *BatchAttempt) candidate {
 	if err != nil {
 		return candidate{err: fmt.Errorf("%w: %w", ErrInvalidAttempt, err)}
 	}
-	return candidate{identity: identifyProposal(attempt.GetSignedProposal().GetProposal(), ordered.encoded.Proposal, ordered.encoded.Change), domain: domain}
+	source := attempt.GetSignedProposal().GetProposal()
+	return candidate{
+		identity: identifyProposal(source, ordered.encoded.Proposal, ordered.encoded.Change), domain: domain,
+		isCanary: isCanary(log, source), hasStandingApproval: mayHaveStandingApproval(attempt),
+	}
 }
 
 // validateAttempt returns the domain that the attempt names, or nil if it names none. It leaves out the expensive checks.

@@ -222,7 +222,6 @@ func newStageTimer() *stageTimer {
 }
 
 func (s *stageTimer) evictCaches(byteCount int) {
-	const cacheLineBytes = 64
 	for offset := 0; offset < byteCount; offset += cacheLineBytes {
 		s.traffic[offset]++
 	}

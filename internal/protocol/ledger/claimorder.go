@@ -60,13 +60,13 @@ func findCycle(footprints []storedFootprint) (readerIndex, writerIndex uint64, i
 			}
 			readerCounts[d.key][f.getReaderGroup(d.key)]++
 		}
-		for key := range f.listWrites() {
+		for _, key := range f.listWrites() {
 			writers[key] = append(writers[key], offset)
 		}
 		candidates[offset] = offset
 	}
 	findOutdatedKey := func(writer *storedFootprint) (conflictKey, bool) {
-		for key := range writer.listWrites() {
+		for _, key := range writer.listWrites() {
 			if groups := readerCounts[key]; len(groups) > 1 || len(groups) == 1 && groups[writer.getReaderGroup(key)] == 0 {
 				return key, true
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
@@ -30,6 +31,9 @@ type InspectedClaim struct {
 	signed *pb.SignedClaim
 	// ballotTimeMs is the timestamp of the ballot that has the claim.
 	ballotTimeMs int64
+	// acceptedID is the result of signing.HashAcceptedClaim, and executionKey that of getExecutionKey.
+	acceptedID   signing.Digest
+	executionKey conflictKey
 }
 
 // InspectClaims decodes claims, and verifies their signatures in one batch. It leaves Ingress unset.
@@ -62,6 +66,7 @@ func (c *InspectedClaim) decodeClaim(log *genesis.Log, encoded []byte) (signing.
 		return signing.Claim{}, fmt.Errorf("%w: %w", ErrInvalidClaim, err)
 	}
 	c.RequestID = signing.HashClaim(c.signed.GetClaim())
+	c.acceptedID, c.executionKey = signing.HashAcceptedClaim(c.signed.GetClaim()), getExecutionKey(c.signed.GetClaim())
 	client, err := log.FindClaimant(c.signed.GetClaim())
 	if err != nil {
 		return signing.Claim{}, fmt.Errorf("%w: %w", ErrClaimant, err)
@@ -99,9 +104,12 @@ func (l *Ledger) applyClaims(batch *Batch) {
 	if batch.sequence != l.log.Sequence {
 		claims = batch.inspectClaims(l.log)
 	}
+	if len(claims) > 0 {
+		l.trackRefusals()
+	}
 	for _, claim := range claims {
 		if claim.Err == nil {
-			claim.Err = l.applyClaim(claim.signed, claim.RequestID, l.getClaimTimeMs(&claim))
+			claim.Err = l.applyClaim(&claim)
 		}
 		if claim.Err != nil {
 			l.result.RejectedClaims = append(l.result.RejectedClaims, claim)
@@ -117,7 +125,8 @@ func (l *Ledger) CheckClaim(requestID signing.Digest, expiresAtMs int64) error {
 	return l.checkExpiry(expiresAtMs)
 }
 
-func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest, timeMs int64) error {
+func (l *Ledger) applyClaim(inspected *InspectedClaim) error {
+	signed, requestID, timeMs := inspected.signed, inspected.RequestID, l.getClaimTimeMs(inspected)
 	if err := l.CheckClaim(requestID, signed.GetExpiresAtMs()); err != nil {
 		return err
 	}
@@ -126,8 +135,11 @@ func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest, ti
 	buckets[len(buckets)-1].usedAtSteadyMs = l.steadyMs
 	l.history.recordAdmission(l.timeMs)
 	claim := signed.GetClaim()
+	if indexes := claim.GetEntryIndexes(); len(indexes) > 0 {
+		l.trackCommits(min(slices.Max(indexes), l.frontier.End()) + 1) // Only a guess names a commit of this block.
+	}
 	entry := &pb.Entry{Claim: &pb.ClaimRecord{Claim: claim}}
-	switch previous := l.findExecution(claim); {
+	switch previous := l.findExecutionByKey(inspected.executionKey); {
 	case claim.GetKind() == pb.ClaimKind_CLAIM_KIND_EXEMPT:
 		entry.Configuration = l.log.Reference
 	case claim.GetIsExclusive() || previous != nil:
@@ -141,8 +153,11 @@ func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest, ti
 			entry.Claim.Denial, entry.Claim.DeniedIndex = pb.ClaimDenial_CLAIM_DENIAL_NOT_CLAIMED, claim.GetEntryIndexes()[0]
 		}
 	}
-	id, keyID := signing.IdentifyClaimRecord(entry.GetClaim())
-	l.appendGovernance(entry, id, keyID)
+	id := inspected.acceptedID // As in signing.IdentifyClaimRecord.
+	if entry.GetClaim().GetDenial() != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {
+		id = requestID
+	}
+	l.appendGovernance(entry, id, requestID)
 	return nil
 }
 
@@ -154,7 +169,7 @@ func (l *Ledger) acquireClaim(claim *pb.Claim, timeMs int64) *pb.ClaimRecord {
 	if record.GetDenial() != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED && !isRetry {
 		return record
 	}
-	footprints := l.conflicts.footprints.listFootprints(claim.GetEntryIndexes()...)
+	footprints := l.conflicts.listFootprints(claim.GetEntryIndexes()...)
 	denial := cmp.Or(l.denyExecutionIDs(claim, footprints, isRetry), l.validateClaim(claim, footprints))
 	if denial != nil {
 		denial.Claim = claim

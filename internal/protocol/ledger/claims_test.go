@@ -312,6 +312,8 @@ func appendSyntheticCommits(l *Ledger, count int) {
 			}
 			entry.LedgerTimeMs, entry.Decision.EvidenceSummary = l.timeMs, signing.Marshal(&pb.EvidenceSummary{Items: items})
 			l.addFootprint(footprint{entryIndex: entry.GetIndex(), changeKey: bundle.ComputeFingerprint(fmt.Append(nil, entry.GetIndex()))}, entry, l.log.Parameters, nil)
+			l.recordCutoff(entry.GetIndex(), l.log)
+			l.trackCommit(entry, l.log)
 		}
 		l.appendLeaf(entry, []byte{0}, signing.Digest{}, signing.Digest{})
 	}

@@ -32,7 +32,7 @@ type statementColumn struct {
 	attempt   *Attempt
 	attemptID *signing.Digest
 	slot      *positionSlot
-	// votedOnNumber is that of the proposal after applyColumn, if it takes the votes.
+	// votedOnNumber is that of the proposal in groupVotes, if it takes the votes.
 	votedOnNumber uint32
 	// admittedAtMs is that of the attempt.
 	admittedAtMs int64
@@ -48,7 +48,7 @@ type columnVote struct {
 	validator   uint16
 	// ordinal is that of the batch of rationales for which the vote waits, or 0.
 	ordinal uint16
-	// isTimed is set by tallyVotes if the vote counts toward its validator's latency.
+	// isTimed is set by applyVotes if the vote counts toward its validator's latency.
 	isTimed bool
 }
 

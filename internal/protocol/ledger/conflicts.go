@@ -32,6 +32,8 @@ type conflictState struct {
 	// history has the time and the entry of each key's last write. It also holds the refusals, under getRefusalKey.
 	history keyTable
 
+	// prepared holds, by entry index, the footprints that prepareClaims has decoded for the next block.
+	prepared map[uint64]*footprint
 	// The remaining fields are buffers of addFootprint.
 	codec        evidenceCodec
 	sources      []byte
@@ -44,7 +46,7 @@ func (r keyRecord) addWriter(entryIndex uint64, delta int64) keyRecord {
 }
 
 func (c *conflictState) countOpenWrites(f *footprint, delta int64) {
-	for key := range f.listWrites() {
+	for _, key := range f.listWrites() {
 		c.openWrites.setRecord(c.openWrites.findRecord(key).addWriter(f.entryIndex, delta), 0)
 	}
 }
@@ -82,19 +84,6 @@ func (l *Ledger) expandIndex(indexBits uint32) uint64 {
 // getMaxEvidenceTimeMs returns the latest time at which a policy accepts an attestation for a proposal that is decided at timeMs.
 func getMaxEvidenceTimeMs(log *genesis.Log, timeMs int64) int64 {
 	return timeMs + log.Parameters.GetMaxProposalLifetimeMs()
-}
-
-// trackDecision follows the entry of p.
-func (l *Ledger) trackDecision(p *proposal) {
-	appended := &l.result.Entries[len(l.result.Entries)-1]
-	switch entry := appended.Entry; {
-	case entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
-		l.addFootprint(footprint{entryIndex: entry.GetIndex(), changeKey: conflictKey(p.changeID[:])}, entry, p.configuration.Parameters, p.writesParts)
-	case entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_REFUSED:
-		l.trackRefusal(p, appended.Encoded)
-	case p.bypassReason == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT && !p.isCanary:
-		l.trackUnjudgedEvidence(p, entry.GetIndex())
-	}
 }
 
 // writesParts reports whether the item names parts of the resource, and a valid endorser cites it for an obligation that needs its attestation.
@@ -139,6 +128,19 @@ func (l *Ledger) addFootprint(f footprint, decided *pb.Entry, parameters *pb.Par
 	c.sources, c.dependencies = f.sources, f.dependencies
 }
 
+// listFootprints omits the entries for which searchFootprint finds none.
+func (c *conflictState) listFootprints(entryIndexes ...uint64) (footprints []storedFootprint) {
+	for _, entryIndex := range entryIndexes {
+		chunk, offset := c.footprints.searchFootprint(entryIndex)
+		if prepared := c.prepared[entryIndex]; chunk != nil && prepared != nil {
+			footprints = append(footprints, storedFootprint{*prepared, footprintState(chunk.states.data[offset])})
+		} else if chunk != nil {
+			footprints = append(footprints, chunk.getFootprint(offset))
+		}
+	}
+	return footprints
+}
+
 // isFootprintExpired reports whether an unclaimed authorization of version 4 is past its execution window.
 func (l *Ledger) isFootprintExpired(entryIndex uint64) bool {
 	if entryIndex < l.authorizations.GetFirstFootprintIndex() {
@@ -163,7 +165,7 @@ func (l *Ledger) validateClaim(claim *pb.Claim, footprints []storedFootprint) *p
 	ownWrites := map[conflictKey]keyRecord{}
 	for offset := range footprints {
 		if f := &footprints[offset]; f.state.isOpen() {
-			for key := range f.listWrites() {
+			for _, key := range f.listWrites() {
 				ownWrites[key] = ownWrites[key].addWriter(f.entryIndex, 1)
 			}
 		}

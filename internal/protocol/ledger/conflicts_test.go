@@ -228,6 +228,7 @@ func TestFullHistoryHidesNoObjection(t *testing.T) {
 	commit := h.commitDependent("orders")
 	h.decideWithEvidence(refused, newItemRejection(1), "orders", h.attestItem("orders"))
 	for _, l := range []*Ledger{h.ledger, h.restored} { // Writes of more than maxHistoryKeys keys would have the same effect.
+		l.FinishBlock()
 		l.conflicts.history, l.authorizations.ForgottenWritesMs = keyTable{}, l.timeMs
 	}
 	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_EVIDENCE_TOO_OLD, proposerName, commit)
@@ -387,7 +388,7 @@ func hasValidOrder(footprints []storedFootprint) bool {
 	for offset, first := range footprints {
 		rest := slices.Delete(slices.Clone(footprints), offset, offset+1)
 		isOutdated := func(reader storedFootprint) bool {
-			return slices.ContainsFunc(slices.Collect(first.listWrites()), func(key conflictKey) bool {
+			return slices.ContainsFunc(first.listWrites(), func(key conflictKey) bool {
 				return reader.findDependency(key) != nil && reader.getReaderGroup(key) != first.getReaderGroup(key)
 			})
 		}
@@ -495,9 +496,9 @@ func TestFootprintTableAgreesWithAMap(t *testing.T) {
 		expected[index] = fmt.Sprint([]storedFootprint{{footprint: f}})
 	}
 	for _, index := range random.Perm(count) {
-		requireEqual(t, "footprint", fmt.Sprint(table.listFootprints(uint64(index))), expected[uint64(index)])
+		requireEqual(t, "footprint", fmt.Sprint(listStored(table, uint64(index))), expected[uint64(index)])
 		table.setState(uint64(index), stateClosed, 0)
-		requireEqual(t, "number of closed footprints", len(table.listFootprints(uint64(index))), 0)
+		requireEqual(t, "number of closed footprints", len(listStored(table, uint64(index))), 0)
 	}
 	requireEqual(t, "number of chunks", len(table), 0)
 }
@@ -646,4 +647,8 @@ func TestEachCitationOfARejectionCanWithdraw(t *testing.T) {
 		h.queueVote(h.online, h.admitWithEvidence("ignored"), rejection)
 		requireEqual(t, "number of entries", len(h.executeBlock(0).Entries), 0)
 	}
+}
+
+func listStored(table footprintTable, entryIndexes ...uint64) []storedFootprint {
+	return (&conflictState{footprints: table}).listFootprints(entryIndexes...)
 }

@@ -29,6 +29,15 @@ func (l *linkedList[T]) listValues() iter.Seq[*T] {
 	}
 }
 
+// listValuesBackward iterates from the newest value.
+func (l *linkedList[T]) listValuesBackward() iter.Seq[*T] {
+	return func(yield func(*T) bool) {
+		for current := l.last; current != nil && yield(current.value); {
+			current = current.previous
+		}
+	}
+}
+
 // moveTo removes value from its current list and appends it to target.
 func (k *link[T]) moveTo(target *linkedList[T], value *T) {
 	k.remove()

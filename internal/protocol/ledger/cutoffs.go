@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -24,15 +25,12 @@ func (l *Ledger) startCutoffs(endIndex uint64) {
 
 // recordCutoff stores when the execution window of a new authorization ends in monotonic time.
 // As for a gate, the window is that of the entry's configuration.
-func (l *Ledger) recordCutoff(entry *pb.Entry) {
-	l.startCutoffs(entry.GetIndex())
-	a, nowMs, windowMs := &l.authorizations, l.getMonotonicTimeMs(), l.log.Parameters.GetExecutionWindowMs()
-	if pinned := l.FindConfiguration(entry.GetConfiguration().GetSequence()); pinned != nil {
-		windowMs = pinned.Parameters.GetExecutionWindowMs()
-	}
+func (l *Ledger) recordCutoff(entryIndex uint64, pinned *genesis.Log) {
+	l.startCutoffs(entryIndex)
+	a, nowMs, windowMs := &l.authorizations, l.getMonotonicTimeMs(), pinned.Parameters.GetExecutionWindowMs()
 	if count := len(a.Cutoffs); count > 0 {
 		if lossMs := nowMs + windowMs - a.Cutoffs[count-1].GetExpiresAtMs(); 0 <= lossMs && lossMs <= windowMs/cutoffsPerWindow {
-			a.Cutoffs[count-1].EndIndex = entry.GetIndex() + 1
+			a.Cutoffs[count-1].EndIndex = entryIndex + 1
 			return
 		}
 	}
@@ -41,7 +39,7 @@ func (l *Ledger) recordCutoff(entry *pb.Entry) {
 			a.Cutoffs = slices.Delete(a.Cutoffs, position-1, position)
 		}
 	}
-	a.Cutoffs = append(a.Cutoffs, &pb.AuthorizationCutoff{EndIndex: entry.GetIndex() + 1, ExpiresAtMs: nowMs + windowMs})
+	a.Cutoffs = append(a.Cutoffs, &pb.AuthorizationCutoff{EndIndex: entryIndex + 1, ExpiresAtMs: nowMs + windowMs})
 }
 
 // isAuthorizationExpired applies the cutoffs only to entries before a correction of ledger time. A gate enforces the window

@@ -28,7 +28,6 @@ func (l *Ledger) evaluateChanged() {
 		return p.available == nil
 	})
 	slices.SortFunc(due, compareProposals)
-	l.result.Entries, l.result.Closed = slices.Grow(l.result.Entries, len(due)), slices.Grow(l.result.Closed, len(due))
 	for proposals := range slices.Chunk(due, preloadCount) {
 		l.preloadProposals(proposals)
 		for _, p := range proposals {

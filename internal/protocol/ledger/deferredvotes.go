@@ -25,7 +25,7 @@ type deferredVotes struct {
 	// awaitedUntilMs is the vote clock's time until which the newest of the votes extends the deadline.
 	awaitedUntilMs int64
 	// firstAttachment spares most proposals an allocation, and each vote a cache miss.
-	firstAttachment [1]attachment
+	firstAttachment [2]attachment
 }
 
 // deferralGraceMs exceeds the 2 s after which an author repeats a vote with its ciphertext, and the time to order that.

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"fmt"
 
@@ -44,7 +43,7 @@ func (l *Ledger) appendDecision(p *proposal, result policy.Result) {
 	l.completeEntry(entry)
 	l.writer.Encoded = append(l.writer.Encoded[:0], rfc6962.RFC6962LeafHashPrefix)
 	writeDecisionEntry(&l.writer, entry, p)
-	l.appendLeaf(entry, bytes.Clone(l.writer.Encoded), p.id, p.keyID)
+	l.appendLeaf(entry, l.cloneBytes(l.writer.Encoded), p.id, p.keyID)
 }
 
 func (l *Ledger) completeEntry(entry *pb.Entry) {
@@ -54,11 +53,12 @@ func (l *Ledger) completeEntry(entry *pb.Entry) {
 
 // appendLeaf takes the encoded entry behind the one-byte prefix of a leaf.
 func (l *Ledger) appendLeaf(entry *pb.Entry, leaf []byte, id, keyID signing.Digest) {
-	leafHash := sha256.Sum256(leaf)
-	if err := l.frontier.Append(leafHash[:], nil); err != nil {
+	digest := sha256.Sum256(leaf)
+	leafHash := l.cloneBytes(digest[:])
+	if err := l.frontier.Append(leafHash, nil); err != nil {
 		panic(fmt.Sprintf("append entry %d to the Merkle frontier: %v", entry.GetIndex(), err))
 	}
-	l.result.Entries = append(l.result.Entries, Entry{Entry: entry, Encoded: leaf[1:], LeafHash: leafHash[:], ProposalID: id, KeyID: keyID})
+	l.result.Entries = append(l.result.Entries, Entry{Entry: entry, Encoded: leaf[1:], LeafHash: leafHash, ProposalID: id, KeyID: keyID})
 }
 
 // decisionMessages holds the value of Entry.Entry in one allocation, apart from abstentions.

@@ -64,11 +64,7 @@ func (e *execution) getAuthorizationIndex() uint64 {
 	return e.lastIndex - (e.lastIndex-uint64(e.authorizationBits-1))%(acceptsResultFlag-1)
 }
 
-// findExecution returns nil if the claim's key is unused.
-func (l *Ledger) findExecution(claim *pb.Claim) *execution {
-	return l.findExecutionByKey(getExecutionKey(claim))
-}
-
+// findExecutionByKey returns nil if the key is unused.
 func (l *Ledger) findExecutionByKey(key conflictKey) *execution {
 	record := l.executions.findRecord(key)
 	if record.value == 0 {
@@ -164,7 +160,7 @@ func (l *Ledger) denyExecution(claim *pb.Claim, previous *execution) *pb.ClaimRe
 		return record // The client knows of that use, and a new proposal would overrule the operator.
 	}
 	if _, isClaimed := l.authorizations.pages.findEntry(claim.GetEntryIndexes()[0]); isClaimed {
-		footprints := l.conflicts.footprints.listFootprints(claim.GetEntryIndexes()...)
+		footprints := l.conflicts.listFootprints(claim.GetEntryIndexes()...)
 		if len(footprints) == 0 || footprints[0].state != stateUnclaimed && !isOpen || !l.authorizations.findHolder(claim, false) {
 			return buildDenial(claim, pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED, nil)
 		}
@@ -216,7 +212,7 @@ func (l *Ledger) recordExecutionResult(result *pb.Claim, previous *execution, ti
 
 // revertFootprint removes the open writes of a claim without dating them. Only its holder can claim the authorization again.
 func (l *Ledger) revertFootprint(result *pb.Claim) {
-	footprints := l.conflicts.footprints.listFootprints(result.GetEntryIndexes()...)
+	footprints := l.conflicts.listFootprints(result.GetEntryIndexes()...)
 	if len(footprints) == 0 || !footprints[0].state.isOpen() {
 		l.authorizations.findHolder(result, true)
 		return

@@ -45,6 +45,22 @@ type footprint struct {
 	isCreation bool
 	// dependencies has distinct keys.
 	dependencies []dependency
+	// writes and subjects are nil, or the results of listWrites and listSubjects.
+	writes, subjects []conflictKey
+}
+
+// cacheKeys takes a complete footprint.
+func (f *footprint) cacheKeys() {
+	f.writes, f.subjects = f.listWrites(), f.listSubjects()
+}
+
+// listSubjects returns the keys of the change and of its resource, under which it meets an objection.
+func (f *footprint) listSubjects() []conflictKey {
+	if f.subjects != nil {
+		return f.subjects
+	}
+	_, resourceKeys := listResourceKeys(f.resource)
+	return slices.Insert(resourceKeys, 0, f.changeKey)
 }
 
 // dependency is a key that the attestations of one change depend on.
@@ -195,8 +211,7 @@ func (f *footprint) findOldestRead() (readAtMs int64, isFound bool) {
 // findWithdrawal returns a refusal whose objection to the change or its resource is newer than an attestation from the same source,
 // or whose objection to the change is newer than all attestations. Operators who approve an escalation overrule the refusals before it.
 func (f *footprint) findWithdrawal(findRefusal func(key conflictKey, firstIndex uint64) objection) (_ objection, isWithdrawn bool) {
-	_, resourceKeys := listResourceKeys(f.resource)
-	for _, subject := range slices.Insert(resourceKeys, 0, f.changeKey) {
+	for _, subject := range f.listSubjects() {
 		refusal := findRefusal(getRefusalKey(subject, anySource), 0)
 		isRefused := refusal.timeMs != 0
 		if refusal.entryIndex < f.escalationEnd {

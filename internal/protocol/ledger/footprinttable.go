@@ -191,16 +191,6 @@ func (t footprintTable) searchFootprint(entryIndex uint64) (chunk *footprintChun
 	return chunk, offset
 }
 
-// listFootprints omits the entries for which searchFootprint finds none.
-func (t footprintTable) listFootprints(entryIndexes ...uint64) (footprints []storedFootprint) {
-	for _, entryIndex := range entryIndexes {
-		if chunk, offset := t.searchFootprint(entryIndex); chunk != nil {
-			footprints = append(footprints, chunk.getFootprint(offset))
-		}
-	}
-	return footprints
-}
-
 // setState changes a footprint that is not closed, and keeps its chunk at least until retainedUntilMs.
 func (t *footprintTable) setState(entryIndex uint64, state footprintState, retainedUntilMs int64) {
 	chunk, offset := t.searchFootprint(entryIndex)

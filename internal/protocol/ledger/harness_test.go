@@ -234,6 +234,9 @@ func (h *harness) executeBlock(stepMs int64) *Result {
 		if !bytes.Equal(signing.Marshal(entry.Entry), entry.Encoded) || !bytes.Equal(rfc6962.DefaultHasher.HashLeaf(entry.Encoded), entry.LeafHash) {
 			h.t.Fatalf("entry {%v} is encoded as {%v} with the leaf hash %x", entry.Entry, decoded, entry.LeafHash)
 		}
+		if id, keyID := signing.IdentifyEntry(decoded); id != entry.ProposalID || keyID != entry.KeyID {
+			h.t.Fatalf("entry has the IDs %s and %s, expected %s and %s", entry.ProposalID, entry.KeyID, id, keyID)
+		}
 		_, err := h.verifier.VerifyEntry(decoded)
 		if missing, isMissing := errors.AsType[*verify.MissingConfigurationError](err); isMissing {
 			if _, err = h.verifier.VerifyEntry(h.entries[missing.EntryIndex].Entry); err == nil {

@@ -76,8 +76,11 @@ func (l *Ledger) getLineageTimeoutMs(members validatorset.Set) int64 {
 // are ahead of ledger time by idleMs or more. After an idle interval, one ballot admits an attempt, but only a quorum's advance the clock.
 func (l *Ledger) listAttemptsAfterIdle() (attempts []*Attempt, idleMs int64) {
 	idleMs = math.MaxInt64
-	for attempt := range l.evidenceTimers.listValues() {
-		if attempt.admittedAtMs != l.evidenceMs || attempt.Position.Height+maxClockLagBlocks < l.header.GetHeight() {
+	for attempt := range l.evidenceTimers.listValuesBackward() {
+		if attempt.admittedAtMs != l.evidenceMs {
+			break
+		}
+		if attempt.Position.Height+maxClockLagBlocks < l.header.GetHeight() {
 			continue
 		}
 		for ingress := range attempt.ingresses.All() {
@@ -89,6 +92,7 @@ func (l *Ledger) listAttemptsAfterIdle() (attempts []*Attempt, idleMs int64) {
 		}
 		attempts = append(attempts, attempt)
 	}
+	slices.Reverse(attempts)
 	return attempts, idleMs
 }
 

@@ -1,10 +1,11 @@
 // Package ledger is the deterministic state machine that turns finalized blocks into log entries.
 // It does no I/O and reads no clock. docs/internals/ledger.md specifies its rules.
 //
-// Except for Prepare, a Ledger is not safe for concurrent use. Callers must not modify the messages and slices that it returns.
+// Except for Prepare and FinishBlock, a Ledger is not safe for concurrent use. Callers must not modify the messages and slices that it returns.
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -95,7 +96,7 @@ type ledgerState struct {
 	proposals     map[signing.Digest]*proposal
 	pending       map[signing.Digest]*proposal
 	drawsByChange map[signing.Digest]uint32
-	// drawsByVariant counts them under each result of listPendingVariantKeys.
+	// drawsByVariant counts them under each result of listPendingVariantKeys, after countVariants.
 	drawsByVariant map[signing.Digest]int
 
 	attempts          map[signing.Digest]*Attempt
@@ -106,6 +107,8 @@ type ledgerState struct {
 	unauthenticated []*Attempt
 	// confirmationTimers holds the proposals whose decisions wait for confirmations, and dormant the dormant ones by expiry.
 	confirmationTimers, wideningTimers, dormant timerHeap
+
+	untracked untracked
 
 	// The remaining fields carry nothing from one block to the next.
 	result  *Result
@@ -122,6 +125,10 @@ type ledgerState struct {
 	previousState  *encodedState
 	spareProposals spareValues[proposal]
 	spareEntries   spareValues[decisionMessages]
+	spareBundles   spareValues[bundleMessages]
+	spareBatches   spareValues[PendingRationales]
+	spareResult    *Result
+	spareBytes     []byte
 }
 
 // Result holds the effects of one block. An attempt can appear in Admitted and then in Closed;
@@ -146,9 +153,6 @@ type Result struct {
 	// Snapshot is set if the block made one.
 	Snapshot *Snapshot
 }
-
-// maxSpareEntries exceeds the decisions of a typical block.
-const maxSpareEntries = 256
 
 // UnknownIngress is the Ingress of an attempt whose ballot has an invalid signature.
 const UnknownIngress = -1
@@ -187,22 +191,6 @@ func New(log *genesis.Log) *Ledger {
 	return l
 }
 
-// Prepare does the read-only part of Execute in advance, for a proposed block at height. It has no effect on any result,
-// and does nothing unless height is the next one. It may run on any goroutine, concurrently with all other methods.
-// The batch's signatures must have been verified.
-func (l *Ledger) Prepare(height uint64, batch *Batch) {
-	l.writerMutex.Lock()
-	defer l.writerMutex.Unlock()
-	if l.legacy == nil && height == l.checkpoint.GetHeight()+1 {
-		l.transposeStatements(batch)
-		l.verifyRivals(batch)
-		l.spareProposals.reserveValues(len(batch.Attempts))
-		l.spareEntries.reserveValues(min(len(l.pending), maxSpareEntries))
-		l.prepareSnapshot()
-		l.preparedBatch = batch
-	}
-}
-
 // Execute applies the block at the next height, whose payload decodes to batch.
 // It verifies the batch's signatures unless the caller has done so.
 func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
@@ -223,6 +211,7 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 
 // executeBlock requires writerMutex.
 func (l *Ledger) executeBlock(header *pb.BlockHeader, batch *Batch) *Result {
+	l.applyUntracked()
 	isSnapshotDue := l.isSnapshotDue()
 	l.prepareSnapshot()
 	result := l.applyBlock(header, batch)
@@ -236,8 +225,8 @@ func (l *Ledger) executeBlock(header *pb.BlockHeader, batch *Batch) *Result {
 
 // applyBlock changes all state except the checkpoint.
 func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
-	result := &Result{}
-	l.header, l.result = header, result
+	result := cmp.Or(l.spareResult, &Result{})
+	l.header, l.result, l.spareResult = header, result, nil
 
 	previousSteadyMs := l.steadyMs
 	l.advanceTime(batch)
@@ -245,12 +234,12 @@ func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	l.markUpgradeSequence()
 	l.applyActions(batch)
 	l.updateOutages()
-	if l.preparedBatch != batch { // The columns point to the pending attempts, of which no earlier step closes any.
+	if l.preparedBatch != batch || len(result.Entries) > 0 { // An action can change the vote tables.
 		l.transposeStatements(batch)
 	}
 	l.admitRationales(batch, l.steadyMs-previousSteadyMs)
 	l.applyStatements()
-	l.settleRationales(batch)
+	l.settleRationales()
 	l.recordAcknowledgers()
 	l.admitAttempts(batch)
 	l.fireTimers()
@@ -269,7 +258,7 @@ func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	isPending := func(id signing.Digest) bool { return l.attempts[id] != nil }
 	result.Closed = slices.DeleteFunc(result.Closed, isPending)
 	result.Ignored = slices.DeleteFunc(result.Ignored, func(ignored Ignored) bool { return isPending(ignored.AttemptID) })
-	l.result, l.preparedBatch, l.authenticity = nil, nil, nil
+	l.result, l.preparedBatch, l.authenticity, l.conflicts.prepared = nil, nil, nil, nil
 	return result
 }
 

@@ -153,6 +153,7 @@ func TestPendingProposalsHideNoObjection(t *testing.T) {
 func TestSearchThatReachesItsLimitTakesVotes(t *testing.T) {
 	h := newWindowHarness(t, signing.ProtocolVersion, 1)
 	h.commitDependent("orders")
+	h.ledger.FinishBlock()
 	for remainingBytes, expected := range map[int]bool{maxSearchBytes: false, footprintSearchBytes: true} {
 		search := withdrawalSearch{ledger: h.ledger, segment: "orders", remainingBytes: remainingBytes}
 		requireEqual(t, "result of the search", search.searchFootprints(), expected)

@@ -29,7 +29,7 @@ func (l *Ledger) trackResult(claim *pb.Claim, resultTimeMs int64, mayBeReplay bo
 		return
 	}
 	for _, entryIndex := range claim.GetEntryIndexes() {
-		switch footprints := l.conflicts.footprints.listFootprints(entryIndex); {
+		switch footprints := l.conflicts.listFootprints(entryIndex); {
 		case len(footprints) == 0:
 			l.trackLateResult(claim, entryIndex, resultTimeMs)
 		case genesis.IsFinalResult(claim):
@@ -60,7 +60,7 @@ func (l *Ledger) trackLateResult(result *pb.Claim, entryIndex uint64, timeMs int
 
 // closeIfFailed follows the withdrawal of one authorization. After a recorded failure, its holder cannot pass any more.
 func (l *Ledger) closeIfFailed(entryIndex uint64) {
-	if footprints := l.conflicts.footprints.listFootprints(entryIndex); len(footprints) > 0 && footprints[0].state == stateFailed {
+	if footprints := l.conflicts.listFootprints(entryIndex); len(footprints) > 0 && footprints[0].state == stateFailed {
 		l.closeUnreported(&footprints[0].footprint, l.timeMs)
 	}
 }
@@ -75,7 +75,7 @@ func (l *Ledger) closeUnreported(f *footprint, timeMs int64) {
 func (l *Ledger) closeFootprint(f *footprint, timeMs int64) {
 	timeMs = max(timeMs, l.removeActivity(f.entryIndex))
 	l.conflicts.countOpenWrites(f, -1)
-	for key := range f.listWrites() {
+	for _, key := range f.listWrites() {
 		writtenAtMs := timeMs
 		if d := f.findDependency(key); d != nil { // A change outdates its own evidence, even if the attestor's clock is ahead.
 			writtenAtMs = max(timeMs, d.attestedAtMs, d.newestAtMs)

@@ -124,7 +124,7 @@ func TestUnreportedWritesKeepTheNewestKeys(t *testing.T) {
 	}
 	var table, restored unreportedWrites
 	for entryIndex := range uint64(recordCount) {
-		table.addKeys(entryIndex, slices.Values(listKeys(entryIndex)))
+		table.addKeys(entryIndex, listKeys(entryIndex))
 	}
 	requireEqual(t, "bucket count", len(table.buckets), maxUnreportedBuckets)
 	for _, b := range table.buckets {

@@ -88,23 +88,24 @@ func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount i
 
 	for p.canWiden() {
 		current, later := p.panel.Stages[p.stageIndex], rule.ListStages(p.panel)[p.stageIndex+1:]
-		mayCommitLater := slices.ContainsFunc(later, func(stage *policy.Stage) bool { return rule.MayCommit(stage, expected) })
+		mayCommit := func(stage *policy.Stage) bool { return rule.MayCommit(stage, expected) }
+		isReached, isExpected := rule.MayCommit(current, valid), mayCommit(current)
 		switch isDue := p.widenAtMs != 0 && p.widenAtMs <= l.steadyMs; {
 		case l.isPastJudgeTimeout(p):
 			l.widenProposal(p, len(p.panel.Stages)-1)
-		case rule.MayCommit(current, valid) && !p.mayCommitWithoutSilentMembers(tally),
-			!mayCommitLater && !rule.MayCommit(current, expected) && rejecters.Count() <= votes.endorsedBy.Count() &&
+		case isReached && !p.mayCommitWithoutSilentMembers(tally),
+			!isExpected && !slices.ContainsFunc(later, mayCommit) && rejecters.Count() <= votes.endorsedBy.Count() &&
 				rule.MayCommit(current, afterOutage):
 			// Every later stage would wait for the same validators: a slow lineage without a minimum, or unresponsive ones.
 			l.setWideningTimer(p, 0)
 			return 0
-		case rule.MayCommit(current, valid) && !p.commitsWithMembers(tally, current):
+		case isReached && !p.commitsWithMembers(tally, current):
 			// The commit awaits the dissent of validators that nobody has asked, so they cannot be late.
 			index := slices.IndexFunc(later, func(stage *policy.Stage) bool {
 				return p.commitsWithMembers(tally, stage)
 			})
 			l.widenProposal(p, min(p.stageIndex+1+max(index, 0), len(p.panel.Stages)-1))
-		case p.mayBeDecided(expected) && (!isDue || !l.admitLateWidening(p, expected)):
+		case (isExpected || p.mayBeDecided(expected)) && (!isDue || !l.admitLateWidening(p, expected)):
 			return l.scheduleWidening(p, current.Members.Intersect(expected.Outstanding))
 		default:
 			l.widenProposal(p, p.findNextStage(expected, isDue))

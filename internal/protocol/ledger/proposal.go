@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -15,6 +16,8 @@ type Attempt struct {
 	isAvailable bool
 	// isVerified is set if the ledger itself has found the attempt authentic.
 	isVerified bool
+	// hasStandingApproval is the result of mayHaveStandingApproval.
+	hasStandingApproval bool
 	// admittedAtMs is by the evidence clock.
 	admittedAtMs        int64
 	StoredBy, CheckedBy validatorset.Set
@@ -152,6 +155,10 @@ func (p *proposal) getPolicyDigest() []byte {
 	return p.domain.GetPolicyDigest()
 }
 
+func isCanary(log *genesis.Log, source *pb.Proposal) bool {
+	return log.FindClient(source.GetClient()).HasRole(pb.Role_ROLE_CANARY)
+}
+
 func compareProposals(a, b *proposal) int { return a.firstPosition.Compare(b.firstPosition) }
 
 func compareAttempts(a, b *Attempt) int { return a.Position.Compare(b.Position) }
@@ -176,7 +183,6 @@ func (l *Ledger) listProposals() []*proposal {
 func (l *Ledger) addProposal(p *proposal) {
 	l.proposals[p.keyID], p.attempts = p, p.attemptsArray[:0]
 	p.configuration.proposalCount++
-	p.isCanary = p.configuration.FindClient(p.signed.GetProposal().GetClient()).HasRole(pb.Role_ROLE_CANARY)
 	if p.recordsVotes() {
 		p.votes.excluded, p.votes.citationTable = l.findExcluded(p), newCitationTable(len(l.validators))
 		p.votes.obligationCount = uint32(len(p.domain.Policy.Source.GetObligations()))

@@ -74,9 +74,16 @@ type rationaleBlock struct {
 	authors []validatorset.Set
 	// proposals holds each proposal with an attachment at height once, and some that no longer have one.
 	proposals []*proposal
-	// isAcknowledged is set from an acknowledgement in the current block until settleRationales ends.
-	isAcknowledged bool
 }
+
+// blockHolders holds what the ballots of one block acknowledge of the batches of an earlier one.
+type blockHolders struct {
+	block *rationaleBlock
+	// holders is parallel to block.batches.
+	holders []batchHolders
+}
+
+type batchHolders struct{ storedBy, checkedBy validatorset.Set }
 
 // decodeRationales numbers the announcements of b.Ballots.
 func (b *Batch) decodeRationales() {
@@ -171,9 +178,10 @@ func (l *Ledger) admitRationales(batch *Batch, stepMs int64) {
 	}
 	block := &rationaleBlock{
 		height: l.header.GetHeight(), listDigest: batch.RationalesDigest, admittedAtMs: l.evidenceMs,
+		batches: make([]*PendingRationales, 0, len(batch.Rationales)),
 	}
 	activity := &l.result.Rationales
-	activity.Admitted = make([]OrderedRationales, 0, len(batch.Rationales))
+	activity.Admitted = slices.Grow(activity.Admitted, len(batch.Rationales))
 	for offset := range batch.Rationales {
 		announced := &batch.Rationales[offset]
 		record, err := &batch.Ballots[announced.ballotIndex], announced.Err
@@ -191,7 +199,9 @@ func (l *Ledger) admitRationales(batch *Batch, stepMs int64) {
 			activity.Ignored = append(activity.Ignored, IgnoredRationales{ordered, err})
 			continue
 		}
-		block.addBatch(&PendingRationales{OrderedRationales: ordered, ordinal: record.ordinal})
+		pending := l.spareBatches.takeValue()
+		pending.OrderedRationales, pending.ordinal = ordered, record.ordinal
+		block.addBatch(pending)
 		activity.Admitted = append(activity.Admitted, ordered)
 	}
 	if len(block.batches) > 0 {
@@ -199,10 +209,10 @@ func (l *Ledger) admitRationales(batch *Batch, stepMs int64) {
 	}
 }
 
-// settleRationales applies the block's acknowledgements, makes the votes of durable batches count, and drops expired
-// batches.
-func (l *Ledger) settleRationales(batch *Batch) {
-	if len(l.rationaleBlocks) == 0 {
+// collectBatchHolders reads the acknowledgements of the batches that were pending before the block.
+func (l *Ledger) collectBatchHolders(batch *Batch) {
+	s := &l.statements
+	if s.batchHolders = nil; len(l.rationaleBlocks) == 0 {
 		return
 	}
 	var heights []ballot.AcknowledgedHeight
@@ -215,34 +225,53 @@ func (l *Ledger) settleRationales(batch *Batch) {
 			}
 		}
 	}
-	l.rationaleBlocks = slices.DeleteFunc(l.rationaleBlocks, func(block *rationaleBlock) bool {
-		if block.isAcknowledged {
-			block.isAcknowledged = false
-			l.removeBatches(block, true)
+}
+
+// addBatchHolder keeps blockStatements.batchHolders in ascending order of height.
+func (l *Ledger) addBatchHolder(validator int, acknowledged *ballot.AcknowledgedHeight) {
+	s, block := &l.statements, l.findRationaleBlock(acknowledged.Height)
+	if block == nil || block.listDigest != acknowledged.ListDigest {
+		return
+	}
+	position, isFound := slices.BinarySearchFunc(s.batchHolders, block.height, func(h blockHolders, height uint64) int {
+		return cmp.Compare(h.block.height, height)
+	})
+	if !isFound {
+		added := blockHolders{block: block, holders: make([]batchHolders, len(block.batches))}
+		s.batchHolders = slices.Insert(s.batchHolders, position, added)
+	}
+	holders := s.batchHolders[position].holders
+	for index, stored := range acknowledged.Stored {
+		for ; stored != 0; stored &= stored - 1 {
+			bit := bits.TrailingZeros8(stored)
+			if offset := 8*index + bit; offset < len(holders) {
+				if holders[offset].storedBy.Add(validator); acknowledged.Checked[index]>>bit&1 != 0 {
+					holders[offset].checkedBy.Add(validator)
+				}
+			}
 		}
+	}
+}
+
+// settleRationales applies the block's acknowledgements, makes the votes of durable batches count, and drops expired
+// batches.
+func (l *Ledger) settleRationales() {
+	for _, acknowledged := range l.statements.batchHolders {
+		for offset, pending := range acknowledged.block.batches {
+			if pending != nil {
+				pending.StoredBy.AddAll(&acknowledged.holders[offset].storedBy)
+				pending.CheckedBy.AddAll(&acknowledged.holders[offset].checkedBy)
+			}
+		}
+		l.removeBatches(acknowledged.block, true)
+	}
+	l.statements.batchHolders = nil
+	l.rationaleBlocks = slices.DeleteFunc(l.rationaleBlocks, func(block *rationaleBlock) bool {
 		if l.evidenceMs-block.admittedAtMs >= l.log.Parameters.GetEvidenceTimeoutMs() {
 			l.removeBatches(block, false)
 		}
 		return !slices.ContainsFunc(block.authors, func(authors validatorset.Set) bool { return !authors.IsEmpty() })
 	})
-}
-
-func (l *Ledger) addBatchHolder(validator int, acknowledged *ballot.AcknowledgedHeight) {
-	block := l.findRationaleBlock(acknowledged.Height)
-	if block == nil || block.listDigest != acknowledged.ListDigest {
-		return
-	}
-	block.isAcknowledged = true
-	for index, stored := range acknowledged.Stored {
-		for ; stored != 0; stored &= stored - 1 {
-			bit := bits.TrailingZeros8(stored)
-			if offset := 8*index + bit; offset < len(block.batches) && block.batches[offset] != nil {
-				if block.batches[offset].StoredBy.Add(validator); acknowledged.Checked[index]>>bit&1 != 0 {
-					block.batches[offset].CheckedBy.Add(validator)
-				}
-			}
-		}
-	}
 }
 
 // removeBatches ends the block's batches that have become durable, or without isDurable lets all expire.
@@ -257,7 +286,9 @@ func (l *Ledger) removeBatches(block *rationaleBlock, isDurable bool) {
 		l.validators[pending.Author].rationales.pendingCount--
 		if isDurable {
 			activity.Durable = append(activity.Durable, pending.OrderedRationales)
-			l.archive.rationales.addUnsealed(l.buildRationaleBundle(pending))
+			durable := l.buildRationaleBundle(pending)
+			l.archive.rationales.listUnsealed(durable)
+			l.untracked.bundles = append(l.untracked.bundles, durable)
 		} else {
 			activity.Expired = append(activity.Expired, pending.OrderedRationales)
 		}
@@ -269,12 +300,16 @@ func (l *Ledger) removeBatches(block *rationaleBlock, isDurable bool) {
 	}
 }
 
+// bundleMessages holds a pb.RationaleBundle in one allocation.
+type bundleMessages struct {
+	bundle    pb.RationaleBundle
+	encoding  pb.Encoding
+	shardRoot signing.Digest
+}
+
 func (l *Ledger) buildRationaleBundle(pending *PendingRationales) *pb.RationaleBundle {
-	messages := &struct {
-		bundle    pb.RationaleBundle
-		encoding  pb.Encoding
-		shardRoot signing.Digest
-	}{shardRoot: pending.ShardRoot}
+	messages := l.spareBundles.takeValue()
+	messages.shardRoot = pending.ShardRoot
 	durable := &messages.bundle
 	messages.encoding.ShardRoot, messages.encoding.PackedSize = messages.shardRoot[:], pending.PackedSize
 	durable.Author, durable.Encoding = l.log.Validators[pending.Author].GetName(), &messages.encoding

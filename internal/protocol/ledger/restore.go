@@ -229,7 +229,7 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal,
 	if p.panel != nil && p.stageIndex >= len(p.panel.Stages) {
 		return nil, fmt.Errorf("stage_index is %d, but panel %d has %d stages", p.stageIndex, p.panel.Number, len(p.panel.Stages))
 	}
-	p.isBeyondAttemptLimit = message.GetBeyondAttemptLimit()
+	p.isBeyondAttemptLimit, p.isCanary = message.GetBeyondAttemptLimit(), isCanary(pinned.Log, source)
 	if p.recordsVotes() && (p.domain == nil || p.domain.Rule == nil && !p.domain.IsObserved) {
 		return nil, fmt.Errorf("policy %.32x has no profile, but the proposal takes votes", message.GetPolicyDigest())
 	}
@@ -278,7 +278,8 @@ func decodeAttempts(messages []*pb.SnapshotAttempt, bitmaps *bitmapDecoder) (att
 		attempts = append(attempts, &Attempt{
 			ID: signing.HashEncodedAttempt(parts.Attempt), Header: header, Encoded: parts.Attempt, encodedSigned: parts.SignedProposal, isVerified: source.GetVerified(),
 			Position: ballot.Position{Height: source.GetHeight(), Offset: source.GetOffset()}, admittedAtMs: source.GetAdmittedAtMs(),
-			ingresses: bitmaps.decodeSet(source.GetIngresses()), StoredBy: bitmaps.decodeSet(source.GetStoredBy()), CheckedBy: bitmaps.decodeSet(source.GetCheckedBy()),
+			hasStandingApproval: mayHaveStandingApproval(header),
+			ingresses:           bitmaps.decodeSet(source.GetIngresses()), StoredBy: bitmaps.decodeSet(source.GetStoredBy()), CheckedBy: bitmaps.decodeSet(source.GetCheckedBy()),
 		})
 	}
 	return attempts, nil

@@ -125,6 +125,7 @@ func (l *Ledger) assembleSnapshot(state *encodedState) *Snapshot {
 }
 
 func (l *Ledger) encodeParts() *encodedState {
+	l.applyUntracked()
 	state := l.buildState()
 	var buckets []snapshotPart
 	addBucket := func(messages *[]*pb.SnapshotBucket, b *bucket) {

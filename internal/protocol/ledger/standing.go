@@ -13,7 +13,7 @@ var standingFingerprint = bundle.ComputeFingerprint([]byte(justification.Standin
 // mayHaveStandingApproval is false only if the available attempt has no item that an attestor derived from a standing approval.
 // It does not decode the summary: a false match needs 8 equal bytes, and only subjects the proposal to the limits on variants.
 func (p *proposal) mayHaveStandingApproval() bool {
-	return p.available == nil || mayHaveStandingApproval(p.available.Header)
+	return p.available == nil || p.available.hasStandingApproval
 }
 
 func mayHaveStandingApproval(attempt *pb.Attempt) bool {

@@ -14,17 +14,23 @@ const (
 	// preloadCount proposals fit in the first-level cache.
 	// With slow judges, a block changes thousands by one vote each.
 	preloadCount = 32
+	// minStagedVotes on one proposal cost Execute more than the copy of a table.
+	minStagedVotes = 4
 )
 
 // blockStatements holds the statements of one block. Their columns write nothing that a reader of the ledger sees,
-// so Prepare can build them. applyStatements then updates each attempt and vote table in place.
+// so Prepare can build them. applyStatements then updates each attempt and vote table.
 type blockStatements struct {
 	statementColumns
 
-	// The remaining fields are buffers of applyStatements.
+	votedOn     []proposalVotes
+	voteIndexes []uint32
+	// stagedTables holds the tables that proposalVotes.staged points to.
+	stagedTables []voteTable
+	batchHolders []blockHolders
+
+	// The remaining fields are buffers.
 	acknowledged []*Attempt
-	votedOn      []proposalVotes
-	voteIndexes  []uint32
 	rowCache     rowCache
 	preloadedSum uint64
 }
@@ -33,6 +39,10 @@ type blockStatements struct {
 type proposalVotes struct {
 	proposal           *proposal
 	voteCount, voteEnd uint32
+	// staged is nil, or a copy of the proposal's table that has those votes.
+	staged *voteTable
+	// The remaining fields are set by applyVotes.
+	isChanged, hasNewRows, hasNewDeferred, hasConfirmations bool
 }
 
 func newBlockStatements() blockStatements {
@@ -42,13 +52,62 @@ func newBlockStatements() blockStatements {
 // transposeStatements replaces the columns with those of the batch's validly signed ballots.
 func (l *Ledger) transposeStatements(batch *Batch) {
 	s := &l.statements
-	s.removeBallots()
+	s.removeStatements()
 	for index := range batch.Ballots {
 		if record := &batch.Ballots[index]; record.IsValid {
 			s.addBallot(record, &l.positions, l.attempts)
 		}
 	}
 	s.releaseSlots()
+	s.groupVotes()
+	l.collectBatchHolders(batch)
+}
+
+func (s *blockStatements) removeStatements() {
+	clear(s.votedOn)
+	clear(s.stagedTables)
+	s.votedOn, s.stagedTables = s.votedOn[:0], s.stagedTables[:0]
+	s.removeBallots()
+}
+
+// groupVotes joins the votes on all positions and attempts of each proposal.
+func (s *blockStatements) groupVotes() {
+	for columns := range slices.Chunk(s.columns, preloadCount) {
+		s.preloadAttempts(columns)
+		for index := range columns {
+			column := &columns[index]
+			if column.voteCount == 0 || !column.attempt.proposal.recordsVotes() {
+				continue
+			}
+			p := column.attempt.proposal
+			if p.votedOnNumber == 0 {
+				s.votedOn = append(s.votedOn, proposalVotes{proposal: p})
+				p.votedOnNumber = uint32(len(s.votedOn))
+			}
+			s.votedOn[p.votedOnNumber-1].voteCount += column.voteCount
+			column.votedOnNumber = p.votedOnNumber
+		}
+	}
+	for index := range s.votedOn {
+		s.votedOn[index].proposal.votedOnNumber = 0
+	}
+	s.sortVotes()
+}
+
+// stageTables follows transposeStatements in Prepare. It tallies each proposal with many votes on a copy of its table.
+func (s *blockStatements) stageTables() {
+	s.stagedTables = slices.Grow(s.stagedTables, min(len(s.votedOn), len(s.votes)/minStagedVotes))
+	for votedOn := range slices.Chunk(s.votedOn, preloadCount) {
+		s.preloadTables(votedOn)
+		for index := range votedOn {
+			if votes := &votedOn[index]; votes.voteCount >= minStagedVotes {
+				s.stagedTables = s.stagedTables[:len(s.stagedTables)+1]
+				votes.staged = &s.stagedTables[len(s.stagedTables)-1]
+				votes.staged.cloneFrom(&votes.proposal.votes)
+				s.applyVotes(votes, votes.staged)
+			}
+		}
+	}
 }
 
 // applyStatements follows transposeStatements.
@@ -63,11 +122,10 @@ func (l *Ledger) applyStatements() {
 		}
 	}
 	l.markAcknowledged(s.acknowledged)
-	s.sortVotes()
 	for votedOn := range slices.Chunk(s.votedOn, preloadCount) {
 		s.preloadTables(votedOn)
-		for _, votes := range votedOn {
-			l.tallyVotes(votes.proposal, s.voteIndexes[votes.voteEnd-votes.voteCount:votes.voteEnd])
+		for index := range votedOn {
+			l.tallyVotes(&votedOn[index])
 		}
 	}
 	for index := range s.votes { // A moving average depends on the order.
@@ -76,9 +134,8 @@ func (l *Ledger) applyStatements() {
 		}
 	}
 	clear(s.acknowledged)
-	clear(s.votedOn)
-	s.acknowledged, s.votedOn = s.acknowledged[:0], s.votedOn[:0]
-	s.removeBallots()
+	s.acknowledged = s.acknowledged[:0]
+	s.removeStatements()
 }
 
 // preloadAttempts loads the memory that applyColumn reads. The loads of one loop do not depend on each other, so their
@@ -87,7 +144,7 @@ func (s *blockStatements) preloadAttempts(columns []statementColumn) {
 	var sum uint64
 	for index := range columns {
 		if attempt := columns[index].attempt; attempt != nil {
-			sum += uint64(attempt.proposal.votedOnNumber)
+			sum += uint64(attempt.proposal.votedOnNumber) + uint64(attempt.admittedAtMs)
 		}
 	}
 	s.preloadedSum = sum
@@ -100,18 +157,14 @@ func (s *blockStatements) preloadTables(votedOn []proposalVotes) {
 		sum += votes.proposal.votes.preloadVerdicts()
 	}
 	for _, votes := range votedOn {
-		sum += votes.proposal.votes.preloadRows()
+		if votes.staged == nil {
+			sum += votes.proposal.votes.preloadRows()
+		}
 	}
 	s.preloadedSum = sum
 }
 
-func (t *voteTable) preloadRows() (sum uint64) {
-	const cacheLineBytes = 64
-	for start := 0; start < len(t.rows); start += cacheLineBytes {
-		sum += uint64(t.rows[start])
-	}
-	return sum
-}
+func (t *voteTable) preloadRows() uint64 { return sumCacheLines(t.rows) }
 
 // preloadVerdicts reads each cache line that counting a vote needs.
 func (t *voteTable) preloadVerdicts() uint64 {
@@ -130,27 +183,18 @@ func (s *blockStatements) preloadVotes(indexes []uint32) {
 	s.preloadedSum = sum
 }
 
-// applyColumn applies a column's acknowledgements, and adds its votes to those on other positions and attempts of its
-// proposal.
+// applyColumn applies a column's acknowledgements.
 func (s *blockStatements) applyColumn(column *statementColumn) {
-	attempt, p := column.attempt, column.attempt.proposal
-	if !column.storedBy.IsEmpty() || !column.checkedBy.IsEmpty() {
+	attempt := column.attempt
+	if column.admittedAtMs = attempt.admittedAtMs; !column.storedBy.IsEmpty() || !column.checkedBy.IsEmpty() {
 		attempt.StoredBy.AddAll(&column.storedBy)
 		attempt.CheckedBy.AddAll(&column.checkedBy)
 		s.acknowledged = append(s.acknowledged, attempt)
 	}
-	if column.voteCount > 0 && p.recordsVotes() {
-		if p.votedOnNumber == 0 {
-			s.votedOn = append(s.votedOn, proposalVotes{proposal: p})
-			p.votedOnNumber = uint32(len(s.votedOn))
-		}
-		s.votedOn[p.votedOnNumber-1].voteCount += column.voteCount
-		column.votedOnNumber, column.admittedAtMs = p.votedOnNumber, attempt.admittedAtMs
-	}
 }
 
 func (l *Ledger) markAcknowledged(acknowledged []*Attempt) {
-	l.result.Available = make([]signing.Digest, 0, len(acknowledged))
+	l.result.Available = slices.Grow(l.result.Available, len(acknowledged))
 	openedCount := 0
 	for _, changed := range acknowledged {
 		// Of the attempts that become available together, the oldest counts as the first, because it is the one being judged.
@@ -182,33 +226,48 @@ func (s *blockStatements) sortVotes() {
 	}
 }
 
-// tallyVotes applies the elements of blockStatements.votes at indexes.
-func (l *Ledger) tallyVotes(p *proposal, indexes []uint32) {
-	s, table := &l.statements, &p.votes
+func (s *blockStatements) getIndexes(votes *proposalVotes) []uint32 {
+	return s.voteIndexes[votes.voteEnd-votes.voteCount : votes.voteEnd]
+}
+
+// applyVotes adds votes to table, which is that of their proposal or a copy of it. It changes nothing else of the ledger.
+func (s *blockStatements) applyVotes(votes *proposalVotes, table *voteTable) {
+	p, indexes := votes.proposal, s.getIndexes(votes)
 	previousRowsBytes, previousDeferred := len(table.rows), table.deferred.getFinalVoters()
-	if p.votedOnNumber = 0; table.rows == nil {
+	if table.rows == nil {
 		table.rows = make([]byte, 0, typicalRowsBytes)
 	}
 	clear(s.rowCache.citations[:])
 	s.preloadVotes(indexes)
-	hasConfirmations := false
 	for _, index := range indexes {
 		vote := &s.votes[index]
 		vote.isTimed = vote.GetVerdict() != pb.Verdict_VERDICT_UNSPECIFIED && !p.hasObjectionCheck() &&
 			!previousDeferred.Contains(int(vote.validator)) && p.measuresLatencyOf(int(vote.validator))
-		if table.applyVote(vote, &s.index, &s.rowCache) {
-			l.markChanged(p)
-		}
-		hasConfirmations = hasConfirmations || len(s.index.GetConfirmations(&vote.IndexedVote)) > 0
+		votes.isChanged = table.applyVote(vote, &s.index, &s.rowCache) || votes.isChanged
+		votes.hasConfirmations = votes.hasConfirmations || len(s.index.GetConfirmations(&vote.IndexedVote)) > 0
 	}
-	if len(table.rows) > previousRowsBytes && p.confirmAtMs != 0 {
+	votes.hasNewRows = len(table.rows) > previousRowsBytes
+	votes.hasNewDeferred = !table.deferred.getFinalVoters().Subtract(previousDeferred).IsEmpty()
+}
+
+func (l *Ledger) tallyVotes(votes *proposalVotes) {
+	p := votes.proposal
+	if votes.staged != nil {
+		p.votes.moveFrom(votes.staged)
+	} else {
+		l.statements.applyVotes(votes, &p.votes)
+	}
+	if votes.isChanged {
+		l.markChanged(p)
+	}
+	if votes.hasNewRows && p.confirmAtMs != 0 {
 		l.setConfirmationTimer(p, min(p.confirmAtMs, l.steadyMs+confirmationDelayMs))
 	}
-	if !table.deferred.getFinalVoters().Subtract(previousDeferred).IsEmpty() {
-		table.deferred.awaitedUntilMs = p.domain.voteMs + deferralGraceMs
+	if votes.hasNewDeferred {
+		p.votes.deferred.awaitedUntilMs = p.domain.voteMs + deferralGraceMs
 	}
-	if l.attachVotes(p); hasConfirmations {
-		l.applyItemlessConfirmations(p, indexes)
+	if l.attachVotes(p); votes.hasConfirmations {
+		l.applyItemlessConfirmations(p, l.statements.getIndexes(votes))
 	}
 }
 

@@ -45,7 +45,7 @@ func (u *unreportedWrites) indexRecords(b *bucket, byteOffset int) {
 }
 
 // addKeys evicts the oldest bucket of a full table.
-func (u *unreportedWrites) addKeys(entryIndex uint64, keys iter.Seq[conflictKey]) {
+func (u *unreportedWrites) addKeys(entryIndex uint64, keys []conflictKey) {
 	if len(u.buckets) == 0 || len(u.buckets[len(u.buckets)-1].data) >= bucketTargetBytes {
 		u.buckets = append(u.buckets, &bucket{})
 	}
@@ -56,7 +56,7 @@ func (u *unreportedWrites) addKeys(entryIndex uint64, keys iter.Seq[conflictKey]
 		u.buckets = slices.Delete(u.buckets, 0, 1)
 	}
 	var encoded []byte
-	for key := range keys {
+	for _, key := range keys {
 		encoded = append(encoded, key[:]...)
 	}
 	newest := u.buckets[len(u.buckets)-1]

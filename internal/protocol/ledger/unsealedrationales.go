@@ -17,12 +17,6 @@ type rationaleBucket struct {
 	lastHeight uint64
 }
 
-// addUnsealed lists a bundle that the current block has made durable.
-func (s *rationaleState) addUnsealed(durable *pb.RationaleBundle) {
-	s.listUnsealed(durable)
-	s.appendToBucket(durable)
-}
-
 func (s *rationaleState) listUnsealed(durable *pb.RationaleBundle) {
 	if s.unsealedCounts == nil {
 		s.unsealedCounts = map[string]int{}

@@ -54,13 +54,8 @@ func (d *domain) listPendingVariantKeys(source *pb.Proposal) (keys []signing.Dig
 
 // countPendingVariant takes a proposal that takes votes. delta is 1 at its admission, and -1 at its end.
 func (l *Ledger) countPendingVariant(p *proposal, delta int) {
-	if p.isCanary || p.isObservation() {
-		return
-	}
-	for _, key := range p.variantKeys {
-		if l.drawsByVariant[key] += delta; l.drawsByVariant[key] == 0 {
-			delete(l.drawsByVariant, key)
-		}
+	if !p.isCanary && !p.isObservation() {
+		l.untracked.variants = append(l.untracked.variants, variantDelta{p, delta})
 	}
 }
 
@@ -81,13 +76,13 @@ func (l *Ledger) hasUsedVariantAttempts(d *domain, source *pb.Proposal, hasStand
 
 // checkPendingVariants applies to every attempt before its proposal is available, because an ingress can omit a standing approval from the
 // summary of the first. p is nil for a new proposal.
-func (l *Ledger) checkPendingVariants(p *proposal, d *domain, attempt *pb.Attempt) error {
-	source, hasStandingApproval := attempt.GetSignedProposal().GetProposal(), mayHaveStandingApproval(attempt)
+func (l *Ledger) checkPendingVariants(p *proposal, d *domain, source *pb.Proposal, hasStandingApproval bool) error {
 	if p != nil && (p.available != nil || !p.needsVotes() || p.isBeyondAttemptLimit) || p == nil && l.hasUsedVariantAttempts(d, source, hasStandingApproval) {
 		return nil
 	}
 	for _, attempts := range l.listLimitedAttempts(d, source, hasStandingApproval) {
 		isFull := func() bool {
+			l.countVariants()
 			count := int(l.cooldown.getCount(attempts.key)) + l.drawsByVariant[attempts.key]
 			return count > attempts.maxCount || count == attempts.maxCount && p == nil
 		}

@@ -11,8 +11,11 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 )
 
-// listWrites yields the keys that the change writes.
-func (f *footprint) listWrites() iter.Seq[conflictKey] {
+// listWrites returns the keys that the change writes.
+func (f *footprint) listWrites() []conflictKey {
+	if f.writes != nil {
+		return f.writes
+	}
 	keys, hasWildcard := slices.Collect(f.listLiteralWrites()), false
 	isApproved := f.escalationEnd != 0
 	if f.attestedAtMs != 0 || isApproved {
@@ -35,7 +38,7 @@ func (f *footprint) listWrites() iter.Seq[conflictKey] {
 		keys = append(keys, creationKey)
 	}
 	slices.SortFunc(keys, func(a, b conflictKey) int { return bytes.Compare(a[:], b[:]) })
-	return slices.Values(slices.Compact(keys))
+	return slices.Compact(keys)
 }
 
 // appendDestroyedKeys appends the keys of a Kubernetes object, or of a cluster, a namespace or a type, whose objects the change does not list.

@@ -143,7 +143,7 @@ func TestRestrictionsAndConflictsDependOnlyOnTheObjectsThatNamesDenote(t *testin
 		summary := bundle.SummarizeEvidence(&pb.Manifest{Items: []*pb.Item{{Attestation: &pb.Attestation{DependsOn: []string{name}}}}}, "reader")
 		reader, writer := footprint{}, footprint{resource: resource, attestedAtMs: 1}
 		reader.addEvidence(&pb.Entry{Decision: &pb.Decision{EvidenceSummary: summary}}, 1, nil)
-		isOutdated := slices.ContainsFunc(slices.Collect(writer.listWrites()), func(key conflictKey) bool { return reader.findDependency(key) != nil })
+		isOutdated := slices.ContainsFunc(writer.listWrites(), func(key conflictKey) bool { return reader.findDependency(key) != nil })
 		if isOutdated != isChanged {
 			t.Fatalf("a change of %q outdates a dependency on %q: %t", resource, name, isOutdated)
 		} else if isOutdated {
