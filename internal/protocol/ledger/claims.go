@@ -34,6 +34,8 @@ type InspectedClaim struct {
 	// acceptedID is the result of signing.HashAcceptedClaim, and executionKey that of getExecutionKey.
 	acceptedID   signing.Digest
 	executionKey conflictKey
+	// encodedClaim is the canonical encoding of signed.Claim.
+	encodedClaim []byte
 }
 
 // InspectClaims decodes claims, and verifies their signatures in one batch. It leaves Ingress unset.
@@ -67,6 +69,7 @@ func (c *InspectedClaim) decodeClaim(log *genesis.Log, encoded []byte) (signing.
 	}
 	c.RequestID = signing.HashClaim(c.signed.GetClaim())
 	c.acceptedID, c.executionKey = signing.HashAcceptedClaim(c.signed.GetClaim()), getExecutionKey(c.signed.GetClaim())
+	c.encodedClaim = signing.Marshal(c.signed.GetClaim())
 	client, err := log.FindClaimant(c.signed.GetClaim())
 	if err != nil {
 		return signing.Claim{}, fmt.Errorf("%w: %w", ErrClaimant, err)
@@ -107,14 +110,27 @@ func (l *Ledger) applyClaims(batch *Batch) {
 	if len(claims) > 0 {
 		l.trackRefusals()
 	}
-	for _, claim := range claims {
-		if claim.Err == nil {
-			claim.Err = l.applyClaim(&claim)
-		}
-		if claim.Err != nil {
-			l.result.RejectedClaims = append(l.result.RejectedClaims, claim)
+	for _, takesResults := range []bool{false, true} { // No answer then waits for the writes of a result.
+		for index := range claims {
+			claim := &claims[index]
+			if isPlainResult(claim.signed.GetClaim()) != takesResults {
+				continue
+			}
+			err := claim.Err
+			if err == nil {
+				err = l.applyClaim(claim)
+			}
+			if err != nil {
+				rejected := InspectedClaim{RequestID: claim.RequestID, Ingress: claim.Ingress, Err: err}
+				l.result.RejectedClaims = append(l.result.RejectedClaims, rejected)
+			}
 		}
 	}
+}
+
+// isPlainResult reports whether claim is a final result that is not exclusive.
+func isPlainResult(claim *pb.Claim) bool {
+	return genesis.IsFinalResult(claim) && !claim.GetIsExclusive()
 }
 
 // CheckClaim returns the error for which the current state would give an authentic claim no entry.
@@ -143,21 +159,20 @@ func (l *Ledger) applyClaim(inspected *InspectedClaim) error {
 	case claim.GetKind() == pb.ClaimKind_CLAIM_KIND_EXEMPT:
 		entry.Configuration = l.log.Reference
 	case claim.GetIsExclusive() || previous != nil:
+		l.trackResults()
 		entry.Claim = l.answerExecutionClaim(claim, previous, timeMs)
 	case claim.GetKind() == pb.ClaimKind_CLAIM_KIND_ACQUIRE:
+		l.trackResults()
 		entry.Claim = l.acquireClaim(claim, timeMs)
 	default:
 		if l.authorizations.recordResult(claim) {
-			l.trackResult(claim, timeMs, l.history.checkExpiry(signed.GetExpiresAtMs()) != nil)
+			mayBeReplay := l.history.checkExpiry(signed.GetExpiresAtMs()) != nil
+			l.untracked.results = append(l.untracked.results, untrackedResult{claim, timeMs, mayBeReplay})
 		} else {
 			entry.Claim.Denial, entry.Claim.DeniedIndex = pb.ClaimDenial_CLAIM_DENIAL_NOT_CLAIMED, claim.GetEntryIndexes()[0]
 		}
 	}
-	id := inspected.acceptedID // As in signing.IdentifyClaimRecord.
-	if entry.GetClaim().GetDenial() != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {
-		id = requestID
-	}
-	l.appendGovernance(entry, id, requestID)
+	l.appendClaim(entry, inspected)
 	return nil
 }
 

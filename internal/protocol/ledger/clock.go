@@ -12,6 +12,10 @@ import (
 // maxClockStepMs is how far an outage advances the clocks of timeouts, so that it consumes none.
 const maxClockStepMs = 500
 
+// maxOverduePerBlock proposals of a domain that wait beyond their deadline are evaluated in each block. The rest of a
+// backlog is evaluated at each of its votes, and every driftLookaheadIntervalMs.
+const maxOverduePerBlock = 256
+
 // clocks holds ledger time and the clocks derived from it.
 type clocks struct {
 	validators []validatorClock
@@ -203,7 +207,7 @@ func (l *Ledger) updateResponsive() {
 }
 
 // fireTimers drops what has timed out, and marks the proposals that a timer makes due for evaluation.
-func (l *Ledger) fireTimers() {
+func (l *Ledger) fireTimers(stepMs int64) {
 	l.authenticateOverdue()
 	l.dropUnavailable()
 	l.expireDormant()
@@ -217,8 +221,9 @@ func (l *Ledger) fireTimers() {
 			p.voteTimer.moveTo(&d.deadlineTimers, p)
 			l.markChanged(p)
 		}
+		overdueCount := 0
 		for p := range d.deadlineTimers.listValues() {
-			if !l.isPastDeadline(p) {
+			if overdueCount++; !l.isPastDeadline(p) || overdueCount > maxOverduePerBlock && !l.isLookaheadDue(stepMs) {
 				break
 			}
 			l.markChanged(p)

@@ -34,7 +34,8 @@ type statementColumn struct {
 	slot      *positionSlot
 	// votedOnNumber is that of the proposal in groupVotes, if it takes the votes.
 	votedOnNumber uint32
-	// admittedAtMs is that of the attempt.
+	// admittedAtMs and isAvailable are those of the attempt.
+	isAvailable  bool
 	admittedAtMs int64
 
 	voteCount           uint32

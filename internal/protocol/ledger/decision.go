@@ -125,6 +125,9 @@ func (l *Ledger) evaluateVotes(p *proposal) {
 		return
 	}
 	p.votes.irrelevantCount = min(l.updateStage(p, tally), p.countEndorsementsBelowThreshold())
+	if l.isPastJudgeTimeout(p) { // Its deadline can pass without an evaluation, and then any vote may decide it.
+		p.votes.irrelevantCount = 0
+	}
 	if !l.needsConfirmation(p, tally) {
 		l.setConfirmationTimer(p, 0)
 		return

@@ -38,10 +38,37 @@ func (l *Ledger) appendGovernance(entry *pb.Entry, id, keyID signing.Digest) {
 	l.appendLeaf(entry, append([]byte{rfc6962.RFC6962LeafHashPrefix}, signing.Marshal(entry)...), id, keyID)
 }
 
+// appendClaim gives the entry the IDs of signing.IdentifyClaimRecord. The field numbers are those of log.proto.
+func (l *Ledger) appendClaim(entry *pb.Entry, claim *InspectedClaim) {
+	switch w := &l.writer; {
+	case entry.GetClaim().GetDenial() != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED:
+		l.appendGovernance(entry, claim.RequestID, claim.RequestID)
+	case entry.GetConfiguration() != nil:
+		l.appendGovernance(entry, claim.acceptedID, claim.RequestID)
+	default: // The record has only the claim.
+		l.beginLeaf(entry)
+		start := w.BeginMessage(40)
+		w.WriteBytes(1, claim.encodedClaim)
+		w.EndMessage(start)
+		l.appendLeaf(entry, l.cloneBytes(w.Encoded), claim.acceptedID, claim.RequestID)
+	}
+}
+
+// beginLeaf completes entry, and starts l.writer with the fields that all entries have.
+func (l *Ledger) beginLeaf(entry *pb.Entry) {
+	l.completeEntry(entry)
+	w := &l.writer
+	w.Encoded = append(w.Encoded[:0], rfc6962.RFC6962LeafHashPrefix)
+	w.WriteUint64(1, uint64(entry.GetVersion()))
+	w.WriteUint64(2, entry.GetIndex())
+	w.WriteUint64(3, entry.GetEpoch())
+	w.WriteUint64(4, entry.GetHeight())
+	w.WriteUint64(5, uint64(entry.GetLedgerTimeMs()))
+}
+
 func (l *Ledger) appendDecision(p *proposal, result policy.Result) {
 	entry := l.buildDecision(p, result)
-	l.completeEntry(entry)
-	l.writer.Encoded = append(l.writer.Encoded[:0], rfc6962.RFC6962LeafHashPrefix)
+	l.beginLeaf(entry)
 	writeDecisionEntry(&l.writer, entry, p)
 	l.appendLeaf(entry, l.cloneBytes(l.writer.Encoded), p.id, p.keyID)
 }
@@ -119,13 +146,8 @@ func (l *Ledger) buildDecision(p *proposal, result policy.Result) *pb.Entry {
 	return entry
 }
 
-// writeDecisionEntry encodes the result of buildDecision with the citations of p. The numbers are those of log.proto.
+// writeDecisionEntry follows beginLeaf, and encodes the result of buildDecision with the citations of p. The numbers are those of log.proto.
 func writeDecisionEntry(w *wire.Writer, entry *pb.Entry, p *proposal) {
-	w.WriteUint64(1, uint64(entry.GetVersion()))
-	w.WriteUint64(2, entry.GetIndex())
-	w.WriteUint64(3, entry.GetEpoch())
-	w.WriteUint64(4, entry.GetHeight())
-	w.WriteUint64(5, uint64(entry.GetLedgerTimeMs()))
 
 	decision, start := entry.GetDecision(), w.BeginMessage(6)
 	w.WriteBytes(1, p.encodedSigned)

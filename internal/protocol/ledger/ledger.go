@@ -122,13 +122,14 @@ type ledgerState struct {
 	statements      blockStatements
 	authenticity    authenticityCache
 	// previousState is the result of prepareSnapshot.
-	previousState  *encodedState
-	spareProposals spareValues[proposal]
-	spareEntries   spareValues[decisionMessages]
-	spareBundles   spareValues[bundleMessages]
-	spareBatches   spareValues[PendingRationales]
-	spareResult    *Result
-	spareBytes     []byte
+	previousState     *encodedState
+	spareProposals    spareValues[proposal]
+	spareEntries      spareValues[decisionMessages]
+	spareBundles      spareValues[bundleMessages]
+	spareBatches      spareValues[PendingRationales]
+	spareResult       *Result
+	lastDecisionCount int
+	spareBytes        []byte
 }
 
 // Result holds the effects of one block. An attempt can appear in Admitted and then in Closed;
@@ -242,10 +243,11 @@ func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	l.settleRationales()
 	l.recordAcknowledgers()
 	l.admitAttempts(batch)
-	l.fireTimers()
+	l.fireTimers(l.steadyMs - previousSteadyMs)
 	l.decideCanaries()
 	l.anticipateExclusions(l.steadyMs - previousSteadyMs)
 	l.evaluateChanged()
+	l.lastDecisionCount = len(result.Entries)
 	l.advanceDrain()
 	l.closeRationales()
 	l.applyClaims(batch)

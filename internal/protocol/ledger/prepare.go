@@ -37,41 +37,18 @@ func (l *Ledger) Prepare(height uint64, batch *Batch) {
 	l.statements.stageTables()
 	l.verifyRivals(batch)
 	l.prepareClaims(batch)
-	l.prepareAdmissions(batch)
-	l.reserveResult(batch, min(l.preloadDecisions(), maxSpareEntries))
+	l.reserveResult(batch, min(l.estimateDecisions(), maxSpareEntries))
 	l.preparedBatch = batch
 }
 
-// prepareAdmissions allocates the proposals, and loads the slots that their admission reads into the shared cache.
-func (l *Ledger) prepareAdmissions(batch *Batch) {
-	l.spareProposals.reserveValues(len(batch.Attempts))
-	for index := range batch.candidates {
-		l.preloadKeys(&batch.candidates[index].identity)
+// estimateDecisions counts the proposals whose deferred votes the block may count, if they have had many at once.
+// With slow judges, those are thousands, and the last block's decisions are the better estimate.
+func (l *Ledger) estimateDecisions() int {
+	count := l.lastDecisionCount * 3 / 2
+	for _, acknowledged := range l.statements.batchHolders {
+		count += acknowledged.block.stagedCount
 	}
-}
-
-func (l *Ledger) preloadKeys(keys *identity) {
-	count := l.decidedKeys.getCount(keys.keyID) + l.cooldown.exact.getCount(keys.changeID)
-	if l.proposals[keys.keyID] != nil && l.pending[keys.id] != nil {
-		count += l.drawsByChange[keys.changeID]
-	}
-	l.statements.preloadedSum += uint64(count)
-}
-
-// preloadDecisions loads the proposals whose deferred votes the block may count, and returns how many it may decide.
-func (l *Ledger) preloadDecisions() (decisionCount int) {
-	s := &l.statements
-	for _, acknowledged := range s.batchHolders {
-		for _, p := range acknowledged.block.proposals {
-			s.preloadedSum += p.votes.preloadVerdicts()
-			if p.available != nil && p.votes.deferred.endorsedBy.Count() > p.votes.irrelevantCount {
-				l.preloadKeys(&p.identity)
-				s.preloadedSum += p.votes.preloadRows() + sumCacheLines(p.available.Encoded)
-				decisionCount++
-			}
-		}
-	}
-	return decisionCount
+	return count
 }
 
 func sumCacheLines(data []byte) (sum uint64) {
@@ -87,6 +64,7 @@ func (l *Ledger) reserveResult(batch *Batch, decisionCount int) {
 	for _, acknowledged := range l.statements.batchHolders {
 		durableCount += len(acknowledged.holders)
 	}
+	l.spareProposals.reserveValues(len(batch.Attempts))
 	l.spareEntries.reserveValues(decisionCount)
 	l.spareBundles.reserveValues(durableCount)
 	l.spareBatches.reserveValues(len(batch.Rationales))
@@ -115,28 +93,23 @@ func (l *Ledger) cloneBytes(data []byte) (cloned []byte) {
 	return cloned
 }
 
-// prepareClaims decodes the footprints that the block's claims name, hashes their keys, and loads their records.
+// prepareClaims decodes the footprints that the block's claims name, and hashes their keys.
 func (l *Ledger) prepareClaims(batch *Batch) {
 	c, indexCount := &l.conflicts, 0
 	c.prepared = make(map[uint64]*footprint, len(batch.claims))
 	for index := range batch.claims {
 		claim := &batch.claims[index]
 		indexes := claim.signed.GetClaim().GetEntryIndexes()
-		if indexCount += len(indexes); claim.Err != nil || indexCount > maxPreparedFootprints {
+		if claim.Err != nil || isPlainResult(claim.signed.GetClaim()) {
 			continue
 		}
-		sum := int64(l.decidedKeys.getCount(claim.RequestID))
+		if indexCount += len(indexes); indexCount > maxPreparedFootprints {
+			return
+		}
 		for _, stored := range c.listFootprints(indexes...) {
 			f := &stored.footprint
 			f.cacheKeys()
 			c.prepared[f.entryIndex] = f
-			for _, key := range f.listWrites() {
-				sum += c.openWrites.findRecord(key).value + c.history.findRecord(key).value
-			}
-			for _, d := range f.dependencies {
-				sum += c.openWrites.findRecord(d.key).value + c.history.findRecord(d.key).value
-			}
 		}
-		l.statements.preloadedSum += uint64(sum)
 	}
 }

@@ -74,6 +74,8 @@ type rationaleBlock struct {
 	authors []validatorset.Set
 	// proposals holds each proposal with an attachment at height once, and some that no longer have one.
 	proposals []*proposal
+	// stagedCount is the number of staged tables of its block. It affects no result.
+	stagedCount int
 }
 
 // blockHolders holds what the ballots of one block acknowledge of the batches of an earlier one.
@@ -178,7 +180,7 @@ func (l *Ledger) admitRationales(batch *Batch, stepMs int64) {
 	}
 	block := &rationaleBlock{
 		height: l.header.GetHeight(), listDigest: batch.RationalesDigest, admittedAtMs: l.evidenceMs,
-		batches: make([]*PendingRationales, 0, len(batch.Rationales)),
+		stagedCount: len(l.statements.stagedTables), batches: make([]*PendingRationales, 0, len(batch.Rationales)),
 	}
 	activity := &l.result.Rationales
 	activity.Admitted = slices.Grow(activity.Admitted, len(batch.Rationales))

@@ -21,8 +21,8 @@ const (
 	maxReplayMs                        = 4000
 	// proposalsPerSnapshotChunk proposals are encoded and hashed by one goroutine. Each chunk starts a new part.
 	proposalsPerSnapshotChunk = 2048
-	// typicalVoteStateBytes is about what a snapshot has for a proposal beside its signed form.
-	typicalVoteStateBytes = 512
+	// typicalVoteStateBytes is about what a snapshot has for a proposal beside its signed form and its citations.
+	typicalVoteStateBytes = 640
 )
 
 // Snapshot is the complete state of a ledger. All replicas produce the same bytes.
@@ -234,7 +234,7 @@ func (l *Ledger) encodeState(state *pb.SnapshotState) []snapshotPart {
 func encodeProposals(prefix []byte, proposals []*proposal) []snapshotPart {
 	byteCount := len(proposals) * typicalVoteStateBytes
 	for _, p := range proposals {
-		byteCount += len(p.encodedSigned)
+		byteCount += len(p.encodedSigned) + len(p.votes.rows)
 	}
 	w := wire.Writer{Encoded: slices.Grow(prefix, byteCount)}
 	for _, p := range proposals {

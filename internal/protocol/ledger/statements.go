@@ -86,6 +86,7 @@ func (s *blockStatements) groupVotes() {
 			}
 			s.votedOn[p.votedOnNumber-1].voteCount += column.voteCount
 			column.votedOnNumber = p.votedOnNumber
+			column.admittedAtMs, column.isAvailable = column.attempt.admittedAtMs, column.attempt.isAvailable
 		}
 	}
 	for index := range s.votedOn {
@@ -97,15 +98,12 @@ func (s *blockStatements) groupVotes() {
 // stageTables follows transposeStatements in Prepare. It tallies each proposal with many votes on a copy of its table.
 func (s *blockStatements) stageTables() {
 	s.stagedTables = slices.Grow(s.stagedTables, min(len(s.votedOn), len(s.votes)/minStagedVotes))
-	for votedOn := range slices.Chunk(s.votedOn, preloadCount) {
-		s.preloadTables(votedOn)
-		for index := range votedOn {
-			if votes := &votedOn[index]; votes.voteCount >= minStagedVotes {
-				s.stagedTables = s.stagedTables[:len(s.stagedTables)+1]
-				votes.staged = &s.stagedTables[len(s.stagedTables)-1]
-				votes.staged.cloneFrom(&votes.proposal.votes)
-				s.applyVotes(votes, votes.staged)
-			}
+	for index := range s.votedOn {
+		if votes := &s.votedOn[index]; votes.voteCount >= minStagedVotes {
+			s.stagedTables = s.stagedTables[:len(s.stagedTables)+1]
+			votes.staged = &s.stagedTables[len(s.stagedTables)-1]
+			votes.staged.cloneFrom(&votes.proposal.votes)
+			s.applyVotes(votes, votes.staged)
 		}
 	}
 }
@@ -113,12 +111,9 @@ func (s *blockStatements) stageTables() {
 // applyStatements follows transposeStatements.
 func (l *Ledger) applyStatements() {
 	s := &l.statements
-	for columns := range slices.Chunk(s.columns, preloadCount) {
-		s.preloadAttempts(columns)
-		for index := range columns {
-			if column := &columns[index]; column.attempt != nil {
-				s.applyColumn(column)
-			}
+	for index := range s.columns {
+		if column := &s.columns[index]; column.attempt != nil {
+			s.applyColumn(column)
 		}
 	}
 	l.markAcknowledged(s.acknowledged)
@@ -138,7 +133,7 @@ func (l *Ledger) applyStatements() {
 	s.removeStatements()
 }
 
-// preloadAttempts loads the memory that applyColumn reads. The loads of one loop do not depend on each other, so their
+// preloadAttempts loads the memory that groupVotes reads. The loads of one loop do not depend on each other, so their
 // cache misses overlap. Go has no prefetch instruction, and the sum keeps the compiler from removing them.
 func (s *blockStatements) preloadAttempts(columns []statementColumn) {
 	var sum uint64
@@ -186,7 +181,10 @@ func (s *blockStatements) preloadVotes(indexes []uint32) {
 // applyColumn applies a column's acknowledgements.
 func (s *blockStatements) applyColumn(column *statementColumn) {
 	attempt := column.attempt
-	if column.admittedAtMs = attempt.admittedAtMs; !column.storedBy.IsEmpty() || !column.checkedBy.IsEmpty() {
+	if column.votedOnNumber != 0 && !column.isAvailable { // The block can have postponed its admission.
+		column.admittedAtMs = attempt.admittedAtMs
+	}
+	if !column.storedBy.IsEmpty() || !column.checkedBy.IsEmpty() {
 		attempt.StoredBy.AddAll(&column.storedBy)
 		attempt.CheckedBy.AddAll(&column.checkedBy)
 		s.acknowledged = append(s.acknowledged, attempt)

@@ -14,6 +14,8 @@ import (
 type untracked struct {
 	// commits and refusals are in log order.
 	commits, refusals []untrackedDecision
+	// results holds the accepted results of claims, in log order.
+	results []untrackedResult
 	// variants holds the changes of Ledger.drawsByVariant.
 	variants []variantDelta
 	// bundles holds the unsealed bundles of rationales that no bucket has yet.
@@ -24,6 +26,12 @@ type untrackedDecision struct {
 	proposal *proposal
 	entry    *pb.Entry
 	encoded  []byte
+}
+
+type untrackedResult struct {
+	claim       *pb.Claim
+	timeMs      int64
+	mayBeReplay bool
 }
 
 type variantDelta struct {
@@ -40,6 +48,7 @@ func (l *Ledger) FinishBlock() {
 }
 
 func (l *Ledger) applyUntracked() {
+	l.trackResults()
 	l.trackRefusals()
 	l.trackCommits(l.frontier.End())
 	l.countVariants()
@@ -89,6 +98,16 @@ func (l *Ledger) trackRefusals() {
 			l.trackRefusal(refusal.proposal, refusal.encoded)
 		}
 		l.untracked.refusals = slices.Delete(refusals, 0, len(refusals))
+	}
+}
+
+// trackResults must precede the answer to any other claim.
+func (l *Ledger) trackResults() {
+	if results := l.untracked.results; len(results) > 0 {
+		for _, result := range results {
+			l.trackResult(result.claim, result.timeMs, result.mayBeReplay)
+		}
+		l.untracked.results = slices.Delete(results, 0, len(results))
 	}
 }
 
