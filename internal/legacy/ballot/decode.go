@@ -68,13 +68,6 @@ func DecodeWithBytes(signed *pb.SignedBallot, attemptBytes []AttemptBytes) (*pb.
 	return ballot, attemptBytes, nil
 }
 
-// PeekValidator returns the validator of a ballot that Decode accepts, without decoding its attempts.
-func PeekValidator(signed *pb.SignedBallot) uint32 {
-	reader := wire.NewReader(signed.GetBody())
-	reader.ReadUint32(1)
-	return reader.ReadUint32(2)
-}
-
 // DecodeAttempt parses a canonical attempt, whose memory the result shares.
 func DecodeAttempt(encoded []byte) (*pb.Attempt, AttemptBytes, error) {
 	messages, parts := new(struct {

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -45,16 +44,6 @@ func encodeGroups(statements []Statement) []byte {
 		ids = ids[:0]
 	}
 	return encoded
-}
-
-// ReadGroups is Read, and also returns the groups of the statements.
-func (r *Reader) ReadGroups(ballot *pb.Ballot) ([]Record, []Group, error) {
-	records, err := r.Read(ballot.GetStatements())
-	if err != nil {
-		return nil, nil, err
-	}
-	groups, err := r.decodeGroups(ballot.GetAttemptIdsDigest(), len(records))
-	return records, groups, err
 }
 
 func (r *Reader) decodeGroups(encoded []byte, statementCount int) ([]Group, error) {

@@ -1,7 +1,6 @@
 package ballot
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 var (
@@ -249,38 +247,4 @@ func (r *Reader) setError(err error) {
 		r.err = err
 	}
 	r.cursor = len(r.encoded)
-}
-
-// BuildStatements returns copies of records that outlive the next Read. attemptIDs has one element per record.
-func (r *Reader) BuildStatements(records []Record, attemptIDs []signing.Digest) []Statement {
-	statements := make([]Statement, len(records))
-	for index := range records {
-		statements[index] = r.buildStatement(&records[index])
-		statements[index].AttemptID = attemptIDs[index]
-	}
-	return statements
-}
-
-func (r *Reader) buildStatement(record *Record) Statement {
-	statement := Statement{Position: record.Position, Stored: record.Stored, Checked: record.Checked}
-	if record.Verdict != pb.Verdict_VERDICT_UNSPECIFIED {
-		vote := &pb.Vote{Verdict: record.Verdict, AbstentionReason: record.AbstentionReason, MissingObligation: record.MissingObligation}
-		if record.rationale != (span{}) {
-			vote.RationaleDigest = bytes.Clone(r.GetRationaleDigest(record))
-		}
-		for _, citation := range r.GetCitations(record) {
-			vote.Citations = append(vote.Citations, r.buildCitation(&citation))
-		}
-		if statement.Vote = vote; canShareRationale(vote) && record.marker != (span{}) {
-			statement.SharedRationale = r.getSharedRationale(record)
-		}
-	}
-	for _, citation := range r.GetConfirmations(record) {
-		statement.Confirmations = append(statement.Confirmations, Confirmation{Verdict: citation.Verdict, Citation: r.buildCitation(&citation)})
-	}
-	return statement
-}
-
-func (r *Reader) buildCitation(citation *Citation) *pb.Citation {
-	return &pb.Citation{Obligation: citation.Obligation, Item: citation.Item, Location: string(r.GetLocation(citation))}
 }

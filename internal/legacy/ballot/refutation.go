@@ -6,10 +6,6 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// NewRefutation states that the citation of the rejecter's rejection fails the check. It is encoded as the confirmation of an
-// endorsement's citation without an item, which no vote table has, so it has no effect in blocks before version 3.
-func NewRefutation(rejecter int) Confirmation { return newItemlessConfirmation(strconv.Itoa(rejecter)) }
-
 // ParseRefutation is the inverse of NewRefutation. The rejecter is below validatorset.MaxValidators.
 func (x *Index) ParseRefutation(confirmation IndexedCitation) (rejecter int, isRefutation bool) {
 	location := x.getItemlessLocation(confirmation)
@@ -18,10 +14,6 @@ func (x *Index) ParseRefutation(confirmation IndexedCitation) (rejecter int, isR
 	}
 	number, err := strconv.ParseUint(string(location), 10, 8)
 	return int(number), err == nil
-}
-
-func newItemlessConfirmation(location string) Confirmation {
-	return Confirmation{Verdict: pb.Verdict_VERDICT_ENDORSE, Citation: &pb.Citation{Location: location}}
 }
 
 // getItemlessLocation is the inverse of newItemlessConfirmation. It returns nil for any other confirmation.

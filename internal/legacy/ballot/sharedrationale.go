@@ -35,12 +35,3 @@ func insertMarkers(statements []Statement) []Statement {
 	}
 	return marked
 }
-
-// getSharedRationale returns nil unless the record is an endorsement under a marker that is not zero.
-func (r *Reader) getSharedRationale(record *Record) *signing.Digest {
-	digest, err := signing.DecodeDigest(r.encoded[record.marker.start:record.marker.end])
-	if err != nil || digest == (signing.Digest{}) {
-		return nil
-	}
-	return &digest
-}

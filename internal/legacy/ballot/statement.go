@@ -68,29 +68,6 @@ type Statement struct {
 	marker          *signing.Digest
 }
 
-// GetMaxSize returns an upper bound of the bytes that the statement adds to a ballot body.
-func (s *Statement) GetMaxSize() int {
-	// Verdict, obligation, item, location index and location length.
-	const maxCitationBytes = 1 + 4*binary.MaxVarintLen32
-	size := maxHeaderBytes + maxGroupBytes
-	if s.SharedRationale != nil { // One marker sets it, and another may end it.
-		size += 2 * maxMarkerBytes
-	}
-	if s.Vote != nil {
-		size += 2*binary.MaxVarintLen32 + len(s.Vote.GetRationaleDigest())
-	}
-	for _, citation := range s.Vote.GetCitations() {
-		size += maxCitationBytes + len(citation.GetLocation())
-	}
-	if len(s.Confirmations) > 0 {
-		size += binary.MaxVarintLen32
-	}
-	for _, confirmation := range s.Confirmations {
-		size += maxCitationBytes + len(confirmation.Citation.GetLocation())
-	}
-	return size
-}
-
 // encoder builds the location table and the statement list of one ballot.
 type encoder struct {
 	locationIndexes map[string]uint32

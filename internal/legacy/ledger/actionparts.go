@@ -1,13 +1,11 @@
 package ledger
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/legacy/schema"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const (
@@ -18,20 +16,6 @@ const (
 	// actionPrefixLifetimeMs is the steady clock's time for which the parts of an action wait for the next one.
 	actionPrefixLifetimeMs = 60_000
 )
-
-// EncodeBallotAction returns the validator's next Ballot.signed_action for an encoded action: the action if it fits,
-// or else the first part that the ledger lacks.
-func (l *Ledger) EncodeBallotAction(validator int, encoded []byte) []byte {
-	if len(encoded) <= maxBallotActionBytes {
-		return encoded
-	}
-	var offset int
-	if prefix := l.validators[validator].actionPrefix.GetData(); bytes.HasPrefix(encoded, prefix) {
-		offset = len(prefix)
-	}
-	end := min(offset+actionPartBytes, len(encoded))
-	return signing.Marshal(&pb.ActionPart{Offset: uint32(offset), Data: encoded[offset:end], Last: end == len(encoded)})
-}
 
 // decodeActionPart returns nil unless the ballot has a part of an action.
 func (l *Ledger) decodeActionPart(source *pb.Ballot) *pb.ActionPart {

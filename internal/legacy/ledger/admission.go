@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -39,21 +38,6 @@ var (
 	errClientSignature = fmt.Errorf("%w: the client's signature is invalid", ErrInvalidAttempt)
 )
 
-// CheckAdmission returns the error with which the current state would refuse a well-formed attempt of the proposal,
-// the limit per ingress aside, or ErrUnresponsive or ErrLineageUnavailable. It returns nil if the proposal is pending.
-func (l *Ledger) CheckAdmission(signed *pb.SignedProposal, proposalID signing.Digest) error {
-	return l.checkAdmission(signed, proposalID, l.newDomainMatcher(signed.GetProposal()))
-}
-
-// CheckMatchedAdmission is CheckAdmission for an attempt whose change matches the domain matched, which may be nil, under the attempt's
-// configuration. It evaluates no policy while that configuration is in force.
-func (l *Ledger) CheckMatchedAdmission(attempt *pb.Attempt, proposalID signing.Digest, matched *genesis.Domain) error {
-	if attempt.GetConfigurationSequence() != l.log.Sequence {
-		return l.CheckAdmission(attempt.GetSignedProposal(), proposalID)
-	}
-	return l.checkAdmission(attempt.GetSignedProposal(), proposalID, func() (*domain, error) { return l.current.findDomain(matched), nil })
-}
-
 // domainMatcher returns the domain of a proposal, or nil. It fails for a malformed proposal. The policies can take milliseconds.
 type domainMatcher func() (*domain, error)
 
@@ -65,60 +49,6 @@ func (l *Ledger) newDomainMatcher(source *pb.Proposal) domainMatcher {
 		}
 		return l.current.findDomain(l.log.MatchDomain(change)), nil
 	}
-}
-
-// IsDegraded reports that the responsive validators do not suffice for ordering, or for a commit in some domain.
-func (l *Ledger) IsDegraded() bool { return l.isDegraded }
-
-// ListWaitingDomains returns ErrUnresponsive or ErrLineageUnavailable for each domain whose proposals CheckAdmission refuses with it.
-// The empty name stands for a change without a domain.
-func (l *Ledger) ListWaitingDomains() map[string]error {
-	if !l.mayHaveWaitingDomain() {
-		return nil
-	}
-	waiting := map[string]error{"": l.checkWaiting(nil)}
-	for _, d := range l.current.domains {
-		waiting[d.Name] = l.checkWaiting(d)
-	}
-	maps.DeleteFunc(waiting, func(_ string, err error) bool { return err == nil })
-	return waiting
-}
-
-func (l *Ledger) mayHaveWaitingDomain() bool { return l.isDegraded || len(l.outage.logged) > 0 }
-
-func (l *Ledger) checkWaiting(d *domain) error {
-	if err := l.checkLineages(d); err != nil {
-		return err
-	}
-	if !l.hasResponsiveSupport(d) {
-		return fmt.Errorf("%w: %d of %d", ErrUnresponsive, l.responsive.Count(), len(l.validators))
-	}
-	return nil
-}
-
-func (l *Ledger) checkAdmission(signed *pb.SignedProposal, proposalID signing.Digest, matchDomain domainMatcher) error {
-	if l.IsPending(proposalID) {
-		return nil
-	}
-	if err := l.checkKey(signed.GetProposal(), proposalID, signing.HashIdempotencyKey(signed.GetProposal())); err != nil {
-		return err
-	}
-	if err := cmp.Or(l.checkAdmitting(), l.checkResubmittable(signed.GetProposal().GetChange())); err != nil {
-		return err
-	}
-	if err := l.checkThrottle(signed.GetProposal(), matchDomain); err != nil {
-		return err
-	}
-	if l.mayHaveWaitingDomain() {
-		d, err := matchDomain()
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrInvalidAttempt, err)
-		}
-		if err := l.checkWaiting(d); err != nil {
-			return err
-		}
-	}
-	return l.checkExpiry(signed)
 }
 
 func (l *Ledger) checkKey(source *pb.Proposal, proposalID, keyID signing.Digest) error {

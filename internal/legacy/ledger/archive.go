@@ -50,11 +50,6 @@ func (l *Ledger) grantSealRequests() {
 // GetCatalog returns the roots of the catalog of sealed segments.
 func (l *Ledger) GetCatalog() []*pb.Segment { return l.archive.catalog }
 
-// HasAcknowledgement reports whether the validator's encoded record counts toward sealing the next segment.
-func (l *Ledger) HasAcknowledgement(validator int, encoded []byte) bool {
-	return l.archive.acknowledgements[validator] == hashSegment(encoded)
-}
-
 func hashSegment(encoded []byte) signing.Digest { return signing.Hash("segment", encoded) }
 
 // applyAcknowledgements seals the next segment once an ordering quorum has acknowledged the same record of it.

@@ -202,37 +202,3 @@ func (p *proposal) hasEquivalentAttempt(subject authenticitySubject) bool {
 	key := subject.getKey()
 	return slices.ContainsFunc(p.attempts, func(attempt *Attempt) bool { return attempt.getSubject().getKey() == key })
 }
-
-// IsKnownAuthentic reports whether the pending proposal is certain not to be removed as forged, even if t validators have
-// falsely checked it. The caller must have verified verifiedAttempt, which is an attempt of the same proposal.
-func (l *Ledger) IsKnownAuthentic(proposalID signing.Digest, verifiedAttempt *pb.Attempt) bool {
-	p := l.pending[proposalID]
-	return p != nil && (l.isSignatureConfirmed(p) || p.configuration.Sequence == verifiedAttempt.GetConfigurationSequence() &&
-		p.hasEquivalentAttempt(authenticitySubject{p.configuration.Log, proposalID, verifiedAttempt}))
-}
-
-// verifyRivals verifies, in one batch, what authenticateRival is going to need for the block.
-func (l *Ledger) verifyRivals(batch *Batch) {
-	var subjects []authenticitySubject
-	candidates := batch.listCandidates(l.log)
-	// newSubjects holds the block's first attempt of each key that the ledger lacks.
-	newSubjects := make(map[signing.Digest]authenticitySubject, len(candidates))
-	for offset := range candidates {
-		candidate := &candidates[offset]
-		subject := authenticitySubject{l.log, candidate.id, batch.Attempts[offset].Attempt}
-		first, isRepeated := newSubjects[candidate.keyID]
-		switch rival := l.proposals[candidate.keyID]; {
-		case candidate.err != nil:
-		case isRepeated:
-			subjects = append(subjects, first, subject)
-		case rival == nil:
-			newSubjects[candidate.keyID] = subject
-		case !l.isSignatureConfirmed(rival):
-			subjects = append(subjects, rival.attempts[0].getSubject(), subject)
-		case !rival.hasEquivalentAttempt(subject):
-			subjects = append(subjects, subject)
-		}
-	}
-	l.authenticity = nil // Proposed blocks that are never executed must not accumulate results.
-	l.verifySubjects(subjects...)
-}

@@ -3,7 +3,6 @@ package ledger
 import (
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -53,35 +52,6 @@ func (l *Ledger) wouldCommitWith(p *proposal, tally policy.Tally, furtherEndorse
 	}
 	tally.Endorsers = tally.Endorsers.Union(furtherEndorsers)
 	return p.domain.Rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
-}
-
-// IsVoteDue reports whether the deadline that the ledger applies to the attempt's proposal can end within marginMs without the validator's vote.
-// The votes of others can end a backlog in any block. So outside the grace period, a vote without which no commit is possible is due in a backlog too.
-func (l *Ledger) IsVoteDue(attemptID signing.Digest, validator int, marginMs int64) bool {
-	attempt := l.FindAttempt(attemptID)
-	if attempt == nil || !attempt.NeedsVotes() || attempt.proposal.available == nil {
-		return false
-	}
-	p, deadlineMs := attempt.proposal, l.log.Parameters.GetDecisionDeadlineMs()
-	votingTimeMs := p.domain.voteMs - p.availableAtMs + marginMs
-	switch {
-	case votingTimeMs < deadlineMs:
-		return false
-	case p.isObservation() || p.isCanary || p.domain.Rule == nil || votingTimeMs >= MaxDeadlineFactor*deadlineMs:
-		return true
-	case len(l.listAwaitedLineages(p.domain)) > 0:
-		return false
-	}
-	isInGracePeriod := p.domain.voteMs+marginMs < p.graceEndMs
-	behind, tally := l.findValidatorsBehind(p, isInGracePeriod), l.buildTally(p)
-	if !l.extendsDeadline(behind, isInGracePeriod) {
-		return true
-	}
-	if !isInGracePeriod && l.log.ByzantineCount > 0 {
-		behind.Remove(validator)
-	}
-	tally.Outstanding, tally.IsPastDeadline = validatorset.Set{}, false // As in isInBacklog at the deadline.
-	return !l.wouldCommitWith(p, tally, behind)
 }
 
 // isInGracePeriod reports whether validators may still be returning from an outage or a partition.

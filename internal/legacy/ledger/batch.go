@@ -101,11 +101,6 @@ func (b *Batch) VerifySignatures(log *genesis.Log) {
 	})
 }
 
-// AreBallotsValid must follow VerifySignatures.
-func (b *Batch) AreBallotsValid() bool {
-	return !slices.ContainsFunc(b.Ballots, func(record BatchBallot) bool { return !record.IsValid })
-}
-
 // listCandidates repeats the checks of the attempts if the configuration has changed since VerifySignatures.
 func (b *Batch) listCandidates(log *genesis.Log) []candidate {
 	if b.sequence == log.Sequence {

@@ -62,11 +62,6 @@ func (r citationRow) getConfirmedBy() validatorBitmap {
 
 func (r citationRow) getLocation() []byte { return r[rowHeaderBytes+2*r[bitmapBytesIndex]:] }
 
-func (r citationRow) buildConfirmation() ballot.Confirmation {
-	key := r.getKey()
-	return ballot.Confirmation{Verdict: key.getVerdict(), Citation: &pb.Citation{Obligation: key.getObligation(), Item: key.getItem(), Location: string(r.getLocation())}}
-}
-
 // decodeSupport fills a zero value.
 func (r citationRow) decodeSupport(support *policy.CitationSupport) {
 	support.Verdict, support.Obligation = r.getKey().getVerdict(), r.getKey().getObligation()

@@ -76,12 +76,6 @@ func (l *Ledger) setConfirmationTimer(p *proposal, confirmAtMs int64) {
 	l.confirmationTimers.setTimer(p, &p.confirmationTimer, confirmAtMs)
 }
 
-// IsConfirmationDueSoon reports whether the ledger will request confirmations within confirmationDelayMs of its steady clock,
-// which only ballots advance.
-func (l *Ledger) IsConfirmationDueSoon() bool {
-	return len(l.confirmationTimers) > 0 && l.confirmationTimers[0].atMs <= l.steadyMs+confirmationDelayMs
-}
-
 // needsConfirmation reports whether unconfirmed citations matter to a proposal whose tally says to wait.
 func (l *Ledger) needsConfirmation(p *proposal, tally policy.Tally) bool {
 	rule, endorsedBy, rejectedBy := p.domain.Rule, p.votes.endorsedBy, p.votes.rejectedBy

@@ -111,14 +111,6 @@ func (h *timerHeap) Pop() any {
 // spareValues holds zero values that Prepare has allocated, which keeps the allocator and its page faults out of Execute.
 type spareValues[T any] []*T
 
-// reserveValues leaves between count and twice as many values.
-func (s *spareValues[T]) reserveValues(count int) {
-	*s = slices.Delete(*s, min(len(*s), 2*count), len(*s))
-	for len(*s) < count {
-		*s = append(*s, new(T))
-	}
-}
-
 func (s *spareValues[T]) takeValue() *T {
 	if len(*s) == 0 {
 		return new(T)

@@ -44,9 +44,6 @@ type expiryRange struct {
 	isRevoked bool
 }
 
-// ListCorrectionIndexes returns, in ascending order, the only indexes at which an entry can be older than its predecessor.
-func (l *Ledger) ListCorrectionIndexes() []uint64 { return l.history.correctionIndexes }
-
 // getMonotonicTimeMs returns ledger time without its jumps and corrections. It advances with the steady clock.
 func (l *Ledger) getMonotonicTimeMs() int64 { return l.timeMs - l.history.jumpedMs }
 

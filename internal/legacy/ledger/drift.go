@@ -26,20 +26,6 @@ type monitor struct {
 	isSuspended bool
 }
 
-// ListDriftStatuses returns the state of the drift test of each domain that has a profile.
-func (l *Ledger) ListDriftStatuses() []*pb.DriftStatus {
-	var statuses []*pb.DriftStatus
-	for _, m := range l.monitors {
-		deviating := append(m.deviation.ListDeviating(), m.harmfulDeviation.ListDeviating()...)
-		slices.Sort(deviating)
-		statuses = append(statuses, &pb.DriftStatus{
-			Domain: m.domain.Name, Evidence: l.getDriftEvidence(m), Suspended: m.isSuspended,
-			DeviatingLineages: slices.Compact(deviating), ExcludedValidators: l.listExcludedNames(m),
-		})
-	}
-	return statuses
-}
-
 func (l *Ledger) findMonitor(profileDigest []byte) *monitor {
 	if index := slices.IndexFunc(l.monitors, func(m *monitor) bool { return bytes.Equal(m.domain.Rule.Digest[:], profileDigest) }); index >= 0 {
 		return l.monitors[index]

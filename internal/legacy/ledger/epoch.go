@@ -59,13 +59,6 @@ func (l *Ledger) isProvisional(p *proposal) bool {
 	return height != 0 && p.firstPosition.Height >= height
 }
 
-// MayDropProposal reports whether the end of the epoch can drop, or may have dropped, a proposal that was available.
-// During a change that includes one that is no longer pending, because the block with its decision may not be finalized.
-func (l *Ledger) MayDropProposal(proposalID signing.Digest) bool {
-	p := l.pending[proposalID]
-	return l.successor != nil || l.drain != nil && (p == nil || l.isProvisional(p))
-}
-
 // startDrain takes the change that ends the epoch.
 func (l *Ledger) startDrain(signed *pb.SignedAction) {
 	l.drain = &pb.SnapshotDrain{SignedAction: signed, OrderedAtLedgerTimeMs: l.timeMs, OrderedAtSteadyClockMs: l.steadyMs}
@@ -112,9 +105,6 @@ func (l *Ledger) isDrainPostponed() bool {
 func (l *Ledger) waitsForLineage(p *proposal) bool {
 	return p.available != nil && len(l.listAwaitedLineages(p.domain)) > 0
 }
-
-// GetNextMembership returns nil until the last block of the epoch is executed. No further block may be.
-func (l *Ledger) GetNextMembership() *pb.Membership { return l.successor.GetMembership() }
 
 // advanceDrain ends the epoch once no pending proposal is worth waiting for. The wait is bounded by the steady clock, because the
 // clocks of proposals stop while too few validators respond, and the change may be what replaces those.

@@ -67,10 +67,3 @@ func (l *Ledger) applyExclusions(m *monitor) {
 		}
 	}
 }
-
-func (l *Ledger) listExcludedNames(m *monitor) (names []string) {
-	for validator := range m.excluded.All() {
-		names = append(names, l.log.Validators[validator].GetName())
-	}
-	return names
-}

@@ -85,11 +85,6 @@ func (l *Ledger) GetFirstVersion4Height() uint64 { return l.authorizations.GetFi
 // GetFirstVersion5Height returns the height of the first block of version 5, or 0.
 func (l *Ledger) GetFirstVersion5Height() uint64 { return l.authorizations.GetFirstVersion5Height() }
 
-// GetEndIndexBeforeVersion5 returns the number of entries that blocks of earlier versions have made. It is unknown before the first block of version 5.
-func (l *Ledger) GetEndIndexBeforeVersion5() (endIndex uint64, isKnown bool) {
-	return l.authorizations.GetFirstVersion5Index(), l.authorizations.FirstVersion5Index != nil
-}
-
 // expireInherited treats the inherited claims without a result as applied.
 func (l *Ledger) expireInherited() {
 	inherited := l.authorizations.Inherited

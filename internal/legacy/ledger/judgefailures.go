@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -56,27 +55,4 @@ func (l *Ledger) hasRepeatedDraw(p *proposal) bool {
 
 func (l *Ledger) hasAttemptLeft(p *proposal) bool {
 	return l.cooldown.getCount(p.changeID)+l.drawsByChange[p.changeID] < l.log.Parameters.GetMaxAttemptsPerChange()
-}
-
-// IsRepeatedDrawCounted reports whether the ledger has the validator's retry notice, and has counted the repetition as an attempt of the change.
-func (l *Ledger) IsRepeatedDrawCounted(attemptID signing.Digest, validator int) bool {
-	attempt := l.FindAttempt(attemptID)
-	return attempt != nil && attempt.proposal.retryNotices.Contains(validator) && l.hasRepeatedDraw(attempt.proposal)
-}
-
-// MayRepeatDraw reports whether max_attempts_per_change permits the repetition of a call on the attempt that has timed out.
-func (l *Ledger) MayRepeatDraw(attemptID signing.Digest) bool {
-	attempt := l.FindAttempt(attemptID)
-	return attempt != nil && l.getRules().RequiresFailureNotices && (l.hasRepeatedDraw(attempt.proposal) || l.hasAttemptLeft(attempt.proposal))
-}
-
-// FindMissingNotices reports whether the attempt lacks the validator's retry notice, and whether it is past its deadline
-// with neither the validator's answer nor its failure notice.
-func (l *Ledger) FindMissingNotices(attemptID signing.Digest, validator int) (lacksRetryNotice, lacksFailureNotice bool) {
-	attempt := l.FindAttempt(attemptID)
-	if attempt == nil || !attempt.NeedsVotes() {
-		return false, false
-	}
-	p := attempt.proposal
-	return !p.retryNotices.Contains(validator), p.available != nil && l.isPastDeadline(p) && !p.failureNotices.Union(p.votes.getAnswered()).Contains(validator)
 }

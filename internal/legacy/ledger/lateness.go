@@ -177,11 +177,6 @@ func (l *Ledger) scheduleWidening(p *proposal, silent validatorset.Set) (irrelev
 	}
 }
 
-// IsWideningDueAfter reports whether a widening timer expires once ballots have advanced the steady clock by elapsedMs.
-func (l *Ledger) IsWideningDueAfter(elapsedMs int64) bool {
-	return len(l.wideningTimers) > 0 && l.wideningTimers[0].atMs <= l.steadyMs+elapsedMs
-}
-
 // setWideningTimer replaces the proposal's timer. A widenAtMs of 0 cancels it.
 func (l *Ledger) setWideningTimer(p *proposal, widenAtMs int64) {
 	p.widenAtMs = widenAtMs

@@ -181,22 +181,6 @@ func New(log *genesis.Log) *Ledger {
 	return l
 }
 
-// Prepare does the read-only part of Execute in advance, for a proposed block at height. It has no effect on any result,
-// and does nothing unless height is the next one. It may run on any goroutine, concurrently with all other methods.
-// The batch's signatures must have been verified.
-func (l *Ledger) Prepare(height uint64, batch *Batch) {
-	l.writerMutex.Lock()
-	defer l.writerMutex.Unlock()
-	if l.legacy == nil && height == l.checkpoint.GetHeight()+1 {
-		l.stageStatements(batch)
-		l.verifyRivals(batch)
-		l.spareProposals.reserveValues(len(batch.Attempts))
-		l.spareEntries.reserveValues(len(l.staged.votes))
-		l.prepareSnapshot()
-		l.preparedBatch = batch
-	}
-}
-
 // Execute applies the block at the next height, whose payload decodes to batch.
 // It verifies the batch's signatures unless the caller has done so.
 func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
@@ -291,9 +275,6 @@ func (l *Ledger) updateCheckpoint(snapshot *Snapshot) {
 	}
 }
 
-// FindAttempt returns the pending attempt with the given ID, or nil.
-func (l *Ledger) FindAttempt(id signing.Digest) *Attempt { return l.attempts[id] }
-
 // ListAttempts iterates over the pending attempts in ascending order of position.
 func (l *Ledger) ListAttempts() iter.Seq[*Attempt] { return l.attemptOrder.listValues() }
 
@@ -302,23 +283,11 @@ func (l *Ledger) IsPending(proposalID signing.Digest) bool {
 	return l.pending[proposalID] != nil || l.legacy != nil && l.legacy.IsPending(proposalID)
 }
 
-// IsAvailable reports whether the proposal is pending and has an available attempt.
-func (l *Ledger) IsAvailable(proposalID signing.Digest) bool {
-	p := l.pending[proposalID]
-	return p != nil && p.available != nil
-}
-
-// CountPending returns the number of pending proposals.
-func (l *Ledger) CountPending() int { return len(l.pending) }
-
 // GetTimeMs returns ledger time, which is 0 until more than t validators have had a ballot ordered.
 func (l *Ledger) GetTimeMs() int64 { return l.timeMs }
 
 // GetSteadyClockMs returns the clock that follows ledger time except for its jumps and corrections.
 func (l *Ledger) GetSteadyClockMs() int64 { return l.steadyMs }
-
-// GetResponsive returns the validators that had a new ballot ordered within responsive_window_ms of ledger time.
-func (l *Ledger) GetResponsive() validatorset.Set { return l.responsive }
 
 // GetSequence returns the highest sequence among the validator's ordered ballots, or 0.
 func (l *Ledger) GetSequence(validator int) uint64 { return l.validators[validator].sequence }

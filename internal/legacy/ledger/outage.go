@@ -76,33 +76,8 @@ func (l *Ledger) listAwaitedLineages(d *domain) []string {
 	return d.Rule.ListMissedMinimums(l.getUsable(), waivedLineage)
 }
 
-// GetUnusable returns the validators that the reports of an ordering quorum name.
-func (l *Ledger) GetUnusable() validatorset.Set { return l.outage.unusable }
-
 func (l *Ledger) getUsable() validatorset.Set {
 	return validatorset.NewRange(len(l.validators)).Subtract(l.outage.unusable)
-}
-
-// checkLineages returns an error if the domain, which may be nil, waits for a lineage.
-func (l *Ledger) checkLineages(d *domain) error {
-	if lineages := l.listAwaitedLineages(d); len(lineages) > 0 {
-		return fmt.Errorf("%w: domain %q waits for the lineages %q, or for the operators to sign `declog governance waive`", ErrLineageUnavailable, d.Name, lineages)
-	}
-	return nil
-}
-
-// GetOutageStatus returns the outages and waivers in force.
-func (l *Ledger) GetOutageStatus() *pb.OutageStatus {
-	status := &pb.OutageStatus{Outages: l.outage.logged, Waiver: l.outage.waiver, BlockingLineages: l.outage.blocking.ListAtLeast(blockingLimit)}
-	for validator := range l.outage.unusable.All() {
-		status.UnusableValidators = append(status.UnusableValidators, l.log.Validators[validator].GetName())
-	}
-	for _, d := range l.current.domains {
-		if len(l.listAwaitedLineages(d)) > 0 {
-			status.WaitingDomains = append(status.WaitingDomains, d.Name)
-		}
-	}
-	return status
 }
 
 // updateOutages logs each change of an outage. It runs before the block's votes count. Every ballot carries a report, so the

@@ -57,11 +57,6 @@ func (l *Ledger) findUnrecovered() validatorset.Set {
 	return l.findReported(l.responsive, minCount).Intersect(l.outage.unusable)
 }
 
-// HasReportedJudgeFailure reports whether the validator's latest ordered report names the validator itself.
-func (l *Ledger) HasReportedJudgeFailure(validator int) bool {
-	return l.outage.reports[validator].Contains(validator)
-}
-
 // transferReports converts the outage reports in the last state of an epoch to the validator indexes of log, which is the next epoch.
 // It marks the continuing validators that were unusable as stale.
 func transferReports(last *pb.SnapshotState, log *genesis.Log) error {

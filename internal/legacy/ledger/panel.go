@@ -47,17 +47,8 @@ type PanelActivity struct {
 
 func (s *stage) canWiden() bool { return s.panel != nil && s.stageIndex < len(s.panel.Stages)-1 }
 
-func (s *stage) asksValidator(validator int) bool {
-	return s.panel == nil || s.panel.Stages[s.stageIndex].Members.Contains(validator)
-}
-
 // GetPanel returns the panel of the attempt's proposal, or nil.
 func (a *Attempt) GetPanel() *policy.Panel { return a.proposal.panel }
-
-// IsAskedOf reports whether the validator must obtain the bundle. The votes of the others count all the same.
-func (a *Attempt) IsAskedOf(validator int) bool {
-	return a.proposal.asksValidator(validator) || a.proposal.hasObjectionCheck()
-}
 
 // FindPinnedPanel returns the panel number that a new attempt with this idempotency key inherits, if there is one.
 func (l *Ledger) FindPinnedPanel(keyID signing.Digest) (number uint32, isPinned bool) {

@@ -54,9 +54,6 @@ type blockPositions struct {
 	slots []positionSlot
 }
 
-// ResolvesBlock reports whether all positions at height resolve. Otherwise only those of pending attempts do.
-func (l *Ledger) ResolvesBlock(height uint64) bool { return l.positions.blocks[height] != nil }
-
 func newPositionTable() positionTable {
 	return positionTable{blocks: map[uint64]*blockPositions{}, pinned: map[ballot.Position]*positionSlot{}}
 }

@@ -33,25 +33,8 @@ type Attempt struct {
 	order, evidenceTimer link[Attempt]
 }
 
-// IsAvailable reports whether an ordering quorum has stored its shards and more than f validators have checked them.
-func (a *Attempt) IsAvailable() bool { return a.isAvailable }
-
-// NeedsVotes reports false if the proposal was uncalibrated, suspended or over the attempt limit at its admission.
-func (a *Attempt) NeedsVotes() bool { return a.proposal.needsVotes() }
-
-// NeedsVoteOf is NeedsVotes, but true for an objection check. It also reports false if the validator has been quarantined since the admission.
-func (a *Attempt) NeedsVoteOf(validator int) bool {
-	return a.proposal.recordsVotes() && !a.proposal.votes.excluded.Contains(validator)
-}
-
 // GetVerdict returns the validator's ordered verdict on the attempt's proposal, or VERDICT_UNSPECIFIED.
 func (a *Attempt) GetVerdict(validator int) pb.Verdict { return a.proposal.votes.getVerdict(validator) }
-
-// ListUnconfirmed returns the citations that are not yet valid and that the validator has neither cited nor confirmed.
-// Those of rejections come first.
-func (a *Attempt) ListUnconfirmed(validator int) []ballot.Confirmation {
-	return a.proposal.votes.listUnconfirmed(validator)
-}
 
 // identity holds the digests of a proposal, its idempotency key and its change.
 type identity struct {

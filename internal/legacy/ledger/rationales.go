@@ -68,19 +68,6 @@ type OldHistory struct {
 	IsFinal bool
 }
 
-// GetOldHistory returns the zero value until a block of version 4 is executed.
-func (l *Ledger) GetOldHistory() OldHistory { return l.archive.rationales.old }
-
-// ListUnsealedRationaleBundles returns the durable bundles that no sealed segment has, in ascending order of height.
-func (l *Ledger) ListUnsealedRationaleBundles() []*pb.RationaleBundle {
-	return l.archive.rationales.unsealed
-}
-
-// GetLastRationaleBundle returns the author's latest durable bundle, or nil.
-func (l *Ledger) GetLastRationaleBundle(author string) *pb.RationaleBundle {
-	return l.archive.rationales.getAuthor(author).lastDurable
-}
-
 // GetNextRationaleNumber returns the number that an acknowledgement of the author's next bundle must have, and whether one would count.
 func (l *Ledger) GetNextRationaleNumber(author string) (number uint64, hasCapacity bool) {
 	state := l.archive.rationales.getAuthor(author)
@@ -91,18 +78,6 @@ func (l *Ledger) GetNextRationaleNumber(author string) (number uint64, hasCapaci
 		return number, state.unsealedCount < maxUnsealedVersion4Bundles
 	}
 	return number, state.unsealedCount < maxUnsealedRationaleBundles
-}
-
-// CountUnsealedRationaleBundles returns the number of the author's durable bundles that no sealed segment has.
-func (l *Ledger) CountUnsealedRationaleBundles(author string) int {
-	return l.archive.rationales.getAuthor(author).unsealedCount
-}
-
-// HasRationaleAcknowledgement reports whether the validator counts as a holder of the candidate, and with needsCheck as its checker.
-func (l *Ledger) HasRationaleAcknowledgement(validator int, bundle *pb.RationaleBundle, needsCheck bool) bool {
-	return slices.ContainsFunc(l.archive.rationales.getAuthor(bundle.GetAuthor()).candidates, func(c *rationaleCandidate) bool {
-		return c.storedBy.Contains(validator) && (!needsCheck || c.checkedBy.Contains(validator)) && c.hasRoot(bundle.GetEncoding().GetShardRoot())
-	})
 }
 
 // ListPendingRationaleRoots returns the shard roots of the candidates that count on the validator's shard.

@@ -1,11 +1,8 @@
 package ledger
 
 import (
-	"iter"
 	"slices"
 
-	"github.com/pilgrim-cloud/declog/internal/legacy/ballot"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -48,24 +45,4 @@ func (p *proposal) findRefuted() (refuted validatorset.Set) {
 		}
 	}
 	return refuted
-}
-
-// ListUnrefuted iterates over the citations of the rejections, by rejecter, that neither the validator nor more than f others have refuted.
-func (a *Attempt) ListUnrefuted(validator int) iter.Seq2[int, ballot.Confirmation] {
-	return func(yield func(int, ballot.Confirmation) bool) {
-		p, refuted := a.proposal, a.proposal.findRefuted()
-		for _, row := range p.votes.listRows() {
-			if row.getKey().getVerdict() != pb.Verdict_VERDICT_REJECT {
-				continue
-			}
-			var citedBy validatorset.Set
-			row.getCitedBy().decodeSet(&citedBy)
-			for rejecter := range citedBy.Subtract(refuted).All() {
-				index := findRefutation(p.refutations, rejecter)
-				if (index < 0 || !p.refutations[index].refutedBy.Contains(validator)) && !yield(rejecter, row.buildConfirmation()) {
-					return
-				}
-			}
-		}
-	}
 }

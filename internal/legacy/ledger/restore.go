@@ -20,12 +20,6 @@ func Restore(log *genesis.Log, parts [][]byte) (*Ledger, *Snapshot, error) {
 	return restoreParts(log, parts, true)
 }
 
-// RestoreLedger is Restore for a snapshot that Execute or Restore has returned. It does not hash the parts again.
-func (s *Snapshot) RestoreLedger(log *genesis.Log) (*Ledger, error) {
-	l, _, err := restoreParts(log, s.Parts, false)
-	return l, err
-}
-
 func restoreParts(log *genesis.Log, parts [][]byte, verifiesParts bool) (*Ledger, *Snapshot, error) {
 	state, buckets, err := decodeSnapshot(log, parts, verifiesParts)
 	if err != nil {

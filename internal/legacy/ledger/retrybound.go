@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"math"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -26,13 +25,4 @@ type OldEntries struct {
 	EndIndex uint64
 	// HasOnlyVersion3 means that the log's first block had version 3 or later.
 	HasOnlyVersion3 bool
-}
-
-// GetOldEntries returns the same result from the first block of version 4 on.
-func (l *Ledger) GetOldEntries() OldEntries {
-	old := OldEntries{EndIndex: math.MaxUint64, HasOnlyVersion3: l.GetFirstVersion3Height() == 1}
-	if index := l.authorizations.FirstFootprintIndex; index != nil {
-		old.EndIndex = *index
-	}
-	return old
 }

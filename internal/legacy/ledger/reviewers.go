@@ -52,14 +52,6 @@ func listDenialKeys(change *pb.Change, r *rules.Rules) (recorded, searched []sig
 	return recorded, searched
 }
 
-// IsBoundByDenial reports whether the operators' denial of the change denied keeps the teams from approving change.
-func IsBoundByDenial(change, denied *pb.Change) bool {
-	r := rules.GetRules(signing.ProtocolVersion)
-	recorded, _ := listDenialKeys(denied, r)
-	_, searched := listDenialKeys(change, r)
-	return slices.ContainsFunc(searched, func(key signing.Digest) bool { return slices.Contains(recorded, key) })
-}
-
 // recordOperatorDenial keeps the teams from approving the same action on the same resource for governance.ResolutionWindowMs.
 func (l *Ledger) recordOperatorDenial(signed *pb.SignedAction) {
 	resolution := signed.GetAction().GetResolution()

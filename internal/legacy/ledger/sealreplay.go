@@ -37,9 +37,6 @@ type replayedSeal struct {
 // clockStep is a change of ledger time to timeMs. A correction has a negative distanceMs.
 type clockStep struct{ timeMs, distanceMs, trailingMs, maxGapMs int64 }
 
-// GetTimeOriginMs returns the ledger time at which the steady clock was 0. No later block changes it.
-func (l *Ledger) GetTimeOriginMs() int64 { return l.getMonotonicTimeMs() - l.steadyMs }
-
 // NewSealReplay returns a replay that expects the blocks from the first height of segment firstNumber on.
 func NewSealReplay(log *genesis.Log, firstNumber uint64) *SealReplay {
 	return &SealReplay{log: log, firstNumber: firstNumber}

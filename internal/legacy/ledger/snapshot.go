@@ -37,16 +37,6 @@ type Snapshot struct {
 // HashSnapshotPart returns the digest of one part.
 func HashSnapshotPart(part []byte) signing.Digest { return signing.Hash("snapshot-part", part) }
 
-// ListSnapshotParts verifies the first part of the snapshot with the given digest, and returns the digests of
-// the others: element i is the digest of Parts[i+1].
-func ListSnapshotParts(digest signing.Digest, first []byte) ([]signing.Digest, error) {
-	if actual := HashSnapshotPart(first); actual != digest {
-		return nil, fmt.Errorf("snapshot part 0 has digest %s, expected %s", actual, digest)
-	}
-	_, digests, err := decodeSnapshotIndex(first)
-	return digests, err
-}
-
 func decodeSnapshotIndex(first []byte) (*pb.SnapshotIndex, []signing.Digest, error) {
 	index := &pb.SnapshotIndex{}
 	if err := signing.Unmarshal(first, index); err != nil {

@@ -3,7 +3,6 @@ package ledger
 import (
 	"encoding/binary"
 
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -12,11 +11,6 @@ import (
 type storedAcknowledgement struct {
 	peer, number uint64
 	shardRoot    []byte
-}
-
-// AppendStoredAcknowledgement appends that of a bundle whose author has the index peer in genesis.Log.ListPeers.
-func AppendStoredAcknowledgement(encoded []byte, peer int, bundle *pb.RationaleBundle) []byte {
-	return append(binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(peer)), bundle.GetNumber()), bundle.GetEncoding().GetShardRoot()...)
 }
 
 func cutStoredAcknowledgement(encoded []byte) (first storedAcknowledgement, remaining []byte, isFound bool) {

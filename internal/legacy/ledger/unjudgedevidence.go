@@ -16,12 +16,6 @@ import (
 // Favorable items must not have that effect, so the escalation awaits an objection check: each validator evaluates the obligations,
 // and rejects with the citations of the contrary items, or else abstains. These votes are no draw, and the entry omits them.
 
-// NeedsObjectionCheckOf reports whether the validator is to state which items of the attempt contradict an obligation, without its judge.
-func (a *Attempt) NeedsObjectionCheckOf(validator int) bool {
-	p := a.proposal
-	return p.hasObjectionCheck() && p.available == a && !p.votes.getAnswered().Contains(validator)
-}
-
 func (p *proposal) hasObjectionCheck() bool { return p.isBeyondAttemptLimit && !p.needsVotes() }
 
 // recordsVotes reports whether p.votes and p.voteTimer are in use.

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/internal/legacy/ballot"
@@ -190,17 +189,4 @@ func (t *voteTable) findValidVoters() (endorsers, rejecters validatorset.Set) {
 func (t *voteTable) hasDissent() bool {
 	_, rejecters := t.findValidVoters()
 	return !rejecters.IsEmpty() || t.getDissenters().Count() > t.byzantineCount
-}
-
-func (t *voteTable) listUnconfirmed(validator int) []ballot.Confirmation {
-	var unconfirmed []ballot.Confirmation
-	for _, row := range t.listRows() {
-		var support policy.CitationSupport
-		if row.decodeSupport(&support); !support.IsConfirmed(t.byzantineCount) && !support.CitedBy.Union(support.ConfirmedBy).Contains(validator) {
-			unconfirmed = append(unconfirmed, row.buildConfirmation())
-		}
-	}
-	// VERDICT_REJECT is the greater value. A voter confirms only a prefix at a time, and a commit waits for rejections.
-	slices.SortStableFunc(unconfirmed, func(a, b ballot.Confirmation) int { return cmp.Compare(b.Verdict, a.Verdict) })
-	return unconfirmed
 }

@@ -56,16 +56,5 @@ func IsWithdrawnByRefusal(decided, refusal *verify.Decision, version uint32) boo
 	return isWithdrawn
 }
 
-// FindFirstObjectionTimeMs returns the ledger time before which no refusal has an item that is newer than some attested evidence of decided.
-func FindFirstObjectionTimeMs(decided *verify.Decision) int64 {
-	timeMs := decided.Entry.GetLedgerTimeMs()
-	for item := range listItemSummaries(decided.Entry.GetDecision().GetEvidenceSummary(), timeMs) {
-		if item.isBound {
-			timeMs = min(timeMs, item.issuedAtMs)
-		}
-	}
-	return max(timeMs-decided.Configuration.Parameters.GetMaxProposalLifetimeMs(), 0)
-}
-
 // GetFirstVersion3Height returns the height of the first block of version 3, or 0.
 func (l *Ledger) GetFirstVersion3Height() uint64 { return l.authorizations.GetFirstVersion3Height() }
