@@ -70,7 +70,7 @@ func init() {
 			"TestEvidenceFromBeforeAForgottenWriteIsTooOld", granted),
 		buildClaimMutant("only an attested resource is written", "writekeys.go", "(f.attestedAtMs != 0 || f.escalationEnd != 0) &&", "",
 			"TestResourceThatOnlyTheProposerNamesBlocksNothing", "is CLAIM_DENIAL_CONFLICT,"),
-		buildClaimMutant("only a supporting item writes a part", "conflicts.go", "Parameters, p.writesParts)", "Parameters, nil)",
+		buildClaimMutant("only a supporting item writes a part", "tracking.go", "Parameters, p.writesParts)", "Parameters, nil)",
 			"TestItemThatSupportsNoObligationWritesNoPart", "is CLAIM_DENIAL_CONFLICT,"),
 		buildClaimMutant("version 3 skips a ballot with an evidence summary", "../../legacy/ledger/laterattempts.go", "if len(kept) < len(batch.Ballots) {", "if false {",
 			"TestVersion3IgnoresRestrictionsAndEvidenceSummaries", "admitted attempts is"),

@@ -601,7 +601,7 @@ var mutants = []mutant{
 	{
 		"no memory per entry", []patch{
 			{"internal/protocol/ledger/ledger.go", "type Ledger struct {", "type Ledger struct {\n\tleaked []signing.Digest"},
-			{"internal/protocol/ledger/entry.go", "leafHash := sha256.Sum256(leaf)", "l.leaked = append(l.leaked, id)\n\tleafHash := sha256.Sum256(leaf)"},
+			{"internal/protocol/ledger/entry.go", "digest := sha256.Sum256(leaf)", "l.leaked = append(l.leaked, id)\n\tdigest := sha256.Sum256(leaf)"},
 		},
 		simPackage, "TestStateDoesNotGrowWithHistory", "the state of node",
 	},
