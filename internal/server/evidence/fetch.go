@@ -41,7 +41,9 @@ func (s *Service) Require(attemptID signing.Digest, attempt *pb.Attempt, holders
 	fetch.holders = holders
 	// Pulling a bundle that is already queued would add load exactly when the CPU is behind.
 	isPushQueued := r.pendingPushCount > 0 && now < fetch.firstRequiredAt+maxPushWait
-	if r.isSettled() || isPushQueued || fetch.isActive || now < fetch.nextRoundAt {
+	// Any other pull would wait in the same queue, and can take a job for each shard.
+	isQueueFull := s.computeJobs.hasBacklog(s.config.Log.ByzantineCount) && now < fetch.firstRequiredAt+maxPushWait
+	if r.isSettled() || isPushQueued || isQueueFull || fetch.isActive || now < fetch.nextRoundAt {
 		return false
 	}
 	fetch.isActive = true

@@ -65,8 +65,12 @@ const (
 	// maxSignatureDelay is the time for which the signatures of a proposed attempt wait for those of running jobs.
 	maxSignatureDelay = time.Millisecond
 	// maxJobCost is the number of bytes from which no further push joins a job.
-	maxJobCost            = 1 << 20
-	maxRunningComputeJobs = 24
+	maxJobCost = 1 << 20
+	// A job counts as running until the loop has taken its result. So the limit must cover the jobs that arrive
+	// while a slow loop executes a block, or the workers idle beside a growing queue.
+	maxRunningComputeJobs = 256
+	// maxRunningAccountJobs bounds the jobs by which one account can delay another.
+	maxRunningAccountJobs = 24
 	maxRunningDiskJobs    = 8
 	// maxRunningCost is the number of bytes in running jobs above which an account starts no other job.
 	maxRunningCost = 4 << 20

@@ -30,9 +30,10 @@ type jobQueue struct {
 }
 
 type jobAccount struct {
-	first, last *job
-	virtualTime uint64
-	runningCost uint64
+	first, last  *job
+	virtualTime  uint64
+	runningCost  uint64
+	runningCount int
 }
 
 func newJobQueue(scheduler runloop.Scheduler, pool runloop.Pool, maxRunningCount, accountCount int) *jobQueue {
@@ -54,11 +55,17 @@ func (q *jobQueue) submitJob(accountIndex int, j *job) {
 
 func (q *jobQueue) isIdle() bool { return q.runningCount == 0 && len(q.waiting) == 0 }
 
+// hasBacklog reports whether the pool is full and more than faultyCount accounts wait, which liars alone cannot cause.
+func (q *jobQueue) hasBacklog(faultyCount int) bool {
+	return q.runningCount >= q.maxRunningCount && len(q.waiting) > faultyCount
+}
+
 func (q *jobQueue) dispatchJobs() {
 	for q.runningCount < q.maxRunningCount {
 		selected := -1
 		for index, account := range q.waiting {
-			if account.runningCost < maxRunningCost && (selected < 0 || account.virtualTime < q.waiting[selected].virtualTime) {
+			mayStart := account.runningCost < maxRunningCost && account.runningCount < maxRunningAccountJobs
+			if mayStart && (selected < 0 || account.virtualTime < q.waiting[selected].virtualTime) {
 				selected = index
 			}
 		}
@@ -79,13 +86,13 @@ func (q *jobQueue) startJob(account *jobAccount, j *job) {
 	q.virtualTime = max(q.virtualTime, account.virtualTime)
 	account.virtualTime += j.cost + recordOverhead
 	account.runningCost += j.cost
-	q.runningCount++
+	q.runningCount, account.runningCount = q.runningCount+1, account.runningCount+1
 	if j.prepare != nil {
 		j.prepare()
 	}
 	q.scheduler.RunJob(q.pool, j.work, func() {
 		account.runningCost -= j.cost
-		q.runningCount--
+		q.runningCount, account.runningCount = q.runningCount-1, account.runningCount-1
 		j.done()
 		q.dispatchJobs()
 	})
