@@ -199,7 +199,7 @@ func TestEachTerraformObjectPassesItsPrefilter(t *testing.T) {
 		`"type": "string", "sensitive": true`,
 	} {
 		for _, r := range slices.Concat(loadRuleSet().rulesByKeyword...) {
-			if r.ID == "terraform-object" && !(r.Regex.load().MatchString(text) && r.Prefilter.mayMatch([]byte(text))) {
+			if r.ID == "terraform-object" && (!r.Regex.load().MatchString(text) || !r.Prefilter.mayMatch([]byte(text))) {
 				t.Errorf("%q does not match both the rule and its prefilter", text)
 			}
 		}
