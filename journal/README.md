@@ -133,6 +133,8 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Reads without polls](decisions/reads-without-polls.md)
 - [A receipt carries its consistency proof](decisions/receipts-with-proofs.md)
 - [A cheap client](decisions/cheap-client.md)
+- [A client can submit to any member](decisions/fallback-endpoints.md)
+- [The peak as scenarios of `bench`, and what readers and gates cost](decisions/peak-scenarios.md)
 - [The versions of clients](decisions/client-versions.md)
 
 ### Storage and history
