@@ -11,6 +11,9 @@ import (
 // maxQuorumDelay bounds the extension of the timeouts.
 const maxQuorumDelay = 2 * time.Second
 
+// broadcastPauseFactor is the multiple of a slow probe's duration for which the next one waits.
+const broadcastPauseFactor = 3
+
 // latencyMonitor measures the quorum delay: the time in which a quorum can receive a message, sync and answer.
 // No leader can make a round shorter, so the timeouts grow with it. A probe needs no leader, and while a quorum is honest, liars cannot lengthen it.
 //
@@ -24,6 +27,7 @@ type latencyMonitor struct {
 
 	isProbing               bool
 	startedAt, retransmitAt time.Duration
+	leaderRetransmitAt      time.Duration
 	answered                validatorset.Set
 	// readyTimes holds, in ascending order, the arrival time of each answer plus its sender's sync duration.
 	readyTimes []time.Duration
@@ -57,6 +61,24 @@ func (m *latencyMonitor) getSyncDuration(now time.Duration) time.Duration {
 
 func (m *latencyMonitor) getLongestSample() time.Duration { return slices.Max(m.samples[:]) }
 
+// getBroadcastPause returns the time to leave between messages to all peers, which is 0 unless the last two probes
+// were slow. One slow probe may only have spanned an outage, after which messages must be repeated at once.
+//
+// All replicas send these messages at the same time. Where they are what makes a quorum slow, as on a shared host,
+// sending them at a fixed rate would keep it slow for good.
+func (c *Core) getBroadcastPause() time.Duration {
+	delay := min(c.latency.samples[0], c.latency.samples[1])
+	if delay <= c.timers.promptAnswer {
+		return 0
+	}
+	return min(broadcastPauseFactor*delay, c.timers.leader)
+}
+
+// getBroadcastInterval returns the time between the repetitions of a message to all peers.
+func (c *Core) getBroadcastInterval() time.Duration {
+	return max(c.timers.retransmit, c.getBroadcastPause())
+}
+
 // MeasureQuorumDelay keeps Status.QuorumDelay current. The host calls it while its records are late.
 func (c *Core) MeasureQuorumDelay(now time.Duration) {
 	c.now = now
@@ -72,12 +94,16 @@ func (c *Core) requestLatencyProbe(interval time.Duration) {
 	if m.isProbing || m.startedAt != 0 && !c.checkDeadline(m.startedAt+interval) {
 		return
 	}
+	if pause := c.getBroadcastPause(); pause > 0 && !c.checkDeadline(m.startedAt+m.samples[0]+pause) {
+		c.probeLeader(interval)
+		return
+	}
 	m.isProbing, m.startedAt, m.retransmitAt = true, c.now, c.now
 	m.answered, m.readyTimes = validatorset.Set{}, append(m.readyTimes[:0], c.now+min(m.getSyncDuration(c.now), maxQuorumDelay))
 }
 
 func (c *Core) advanceLatencyProbe() {
-	m, quorumSize, interval := &c.latency, c.committee.GetQuorumSize(), c.timers.broadcast
+	m, quorumSize, interval := &c.latency, c.committee.GetQuorumSize(), c.timers.retransmit
 	if c.now-m.startedAt > maxQuorumDelay {
 		interval = c.timers.leader
 	}
@@ -86,10 +112,25 @@ func (c *Core) advanceLatencyProbe() {
 	case len(m.readyTimes) >= quorumSize && c.checkDeadline(m.readyTimes[quorumSize-1]):
 		copy(m.samples[1:], m.samples[:])
 		m.isProbing, m.samples[0], c.nextTick = false, m.readyTimes[quorumSize-1]-m.startedAt, c.now // A timeout may have become shorter.
-	case c.checkPeriod(&m.retransmitAt, interval):
-		probe := &pb.ConsensusMessage{Body: &pb.ConsensusMessage_LatencyProbe{LatencyProbe: &pb.LatencyProbe{SentAtNs: int64(m.startedAt)}}}
-		c.sendToOthers(m.answered.Subtract(validatorset.New(c.getLeader(c.term))), probe) // The leader must not seem silent.
+	case c.checkPeriod(&m.retransmitAt, max(interval, c.getBroadcastPause())):
+		m.leaderRetransmitAt = c.now + interval
+		c.checkDeadline(m.leaderRetransmitAt)
+		c.sendToOthers(m.answered.Subtract(validatorset.New(c.getLeader(c.term))), m.buildProbe())
+	default:
+		c.probeLeader(interval)
 	}
+}
+
+// probeLeader repeats the latest probe to the leader alone, which must not seem silent during a pause.
+func (c *Core) probeLeader(interval time.Duration) {
+	if !c.isLeader() && c.checkPeriod(&c.latency.leaderRetransmitAt, interval) {
+		c.emitEffect(Send{c.getLeader(c.term), c.latency.buildProbe()})
+	}
+}
+
+func (m *latencyMonitor) buildProbe() *pb.ConsensusMessage {
+	probe := &pb.LatencyProbe{SentAtNs: int64(m.startedAt)}
+	return &pb.ConsensusMessage{Body: &pb.ConsensusMessage_LatencyProbe{LatencyProbe: probe}}
 }
 
 // getQuorumDelay returns the delay that excuses the leader. None excuses a silent one, unless a whole cycle of terms has failed.

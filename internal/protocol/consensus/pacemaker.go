@@ -38,7 +38,7 @@ func (p *pacemaker) resetComplaints() { p.complaints, p.complainAt = collector{}
 
 func (c *Core) broadcastComplaint() {
 	p := &c.pacemaker
-	if !c.checkPeriod(&p.complainAt, min(c.timers.broadcast, c.timers.leader/2)) { // It must not expire.
+	if !c.checkPeriod(&p.complainAt, min(c.getBroadcastInterval(), c.timers.leader/2)) { // It must not expire.
 		return
 	}
 	if p.complaint == nil {
@@ -87,11 +87,11 @@ func (c *Core) advancePacemaker() {
 	maySignTimeout := c.recovery.isComplete && p.announced.Count() >= c.committee.GetQuorumSize() && !c.isAwaitingPeerTimeouts()
 	if maySignTimeout && !p.timeouts.signers.Contains(c.config.Self) {
 		p.timeout = SignTimeout(c.committee, c.config.Signer, c.complaintCertificate, c.highest.certificate)
-		p.retransmitAt = c.now + c.timers.broadcast
+		p.retransmitAt = c.now + c.getBroadcastInterval()
 		c.emitEffect(Broadcast{p.timeout})
 		c.collectTimeout(c.config.Self, p.timeout.GetTimeout())
 		c.nextTick = c.now // The term may have changed.
-	} else if c.checkPeriod(&p.retransmitAt, c.timers.broadcast) {
+	} else if c.checkPeriod(&p.retransmitAt, c.getBroadcastInterval()) {
 		c.emitEffect(Broadcast{p.timeout})
 	}
 }

@@ -8,12 +8,14 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-func TestSlowRoundsOfALargeCommitteeCauseFewProbes(t *testing.T) {
-	require.SkipIfShort(t)
+func TestSlowQuorumGetsFewProbesWhileTermsFail(t *testing.T) {
 	t.Parallel()
-	const validatorCount, duration = 128, 7 * time.Second
+	const validatorCount, oneWayDelay, duration = 16, 200 * time.Millisecond, 10 * time.Second
 	c := startStableCluster(t, validatorCount)
-	c.minSyncDelay = 450 * time.Millisecond
+	for _, node := range c.nodes {
+		node.receiveDelay = oneWayDelay
+	}
+	c.stallLeaders(5)
 	c.runFor(3 * time.Second)
 	term, probeCount := c.getTerm(), 0
 	c.isBlocked = func(_, _ *simulatedNode, message *pb.ConsensusMessage) bool {
@@ -22,12 +24,11 @@ func TestSlowRoundsOfALargeCommitteeCauseFewProbes(t *testing.T) {
 		}
 		return false
 	}
-	c.minSyncDelay = 1500 * time.Millisecond
 	c.runFor(duration)
-	c.requireTerm(term)
-	// The leader gets each repetition, and every other peer answers at once.
-	if maxCount := validatorCount * validatorCount * int(duration/testLeaderTimeout); probeCount == 0 || probeCount > maxCount {
-		t.Errorf("the replicas sent %d probes, expected 1 to %d", probeCount, maxCount)
+	// Each replica probes all after each pause, and the leader three times in a leader timeout.
+	maxCount := validatorCount * int(validatorCount*duration/(2*oneWayDelay+testLeaderTimeout)+3*duration/testLeaderTimeout)
+	if c.getTerm() == term || probeCount > maxCount {
+		t.Errorf("%d terms ended with %d probes, expected some and at most %d", c.getTerm()-term, probeCount, maxCount)
 	}
 }
 

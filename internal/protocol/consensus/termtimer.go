@@ -140,7 +140,7 @@ func (c *Core) checkLeaderTimeout(startedAt, timeout, delayCount time.Duration) 
 	if !c.checkDeadline(startedAt + timeout - timeout/(delayCount-1)) {
 		return false
 	}
-	c.requestLatencyProbe(c.timers.broadcast)
+	c.requestLatencyProbe(c.timers.retransmit)
 	c.checkDeadline(c.getSilenceDeadline())
 	return c.checkDeadline(startedAt + max(timeout, delayCount*c.getQuorumDelay()))
 }

@@ -30,8 +30,6 @@ type timers struct {
 	stable time.Duration
 	// retransmit is the time between repetitions of an unanswered message.
 	retransmit time.Duration
-	// broadcast replaces retransmit for the messages that every replica sends to all.
-	broadcast time.Duration
 	// grace is the time after which a late Tick or an unanswered request for recent blocks counts. A disconnected leader has a quarter of it.
 	grace time.Duration
 	// gossip is the time between progress reports, and idleGossip the same while there is no work.
@@ -64,20 +62,11 @@ func deriveTimers(config Config) timers {
 		stable:         timeout * 10,
 		idleGossip:     timeout * 5 / 14,
 		retransmit:     timeout / 3,
-		broadcast:      paceBroadcasts(timeout/3, config),
 		grace:          timeout / 7,
 		gossip:         timeout / 14,
 		penalty:        timeout,
 		avoidance:      timeout * 10,
 	}
-}
-
-// paceBroadcasts lengthens interval with the square of a committee above maxUnpacedValidatorCount, up to the leader
-// timeout. Slow rounds make all replicas send to all, and on shared hosts those messages would slow them further.
-func paceBroadcasts(interval time.Duration, config Config) time.Duration {
-	const maxUnpacedValidatorCount = 64
-	scale := float64(max(len(config.Leaders), maxUnpacedValidatorCount)) / maxUnpacedValidatorCount
-	return time.Duration(min(float64(interval)*scale*scale, float64(config.LeaderTimeout)))
 }
 
 // findLongTermPeriod returns a period that is coprime to leaderCount, so that each validator leads long terms in turn.
