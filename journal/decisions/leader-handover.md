@@ -33,3 +33,18 @@ In two of the six runs, a slow follower even raised it above 5 s, and it did so 
 
 With 8, 16 and 32 validators on those cores, of which the first and the last were overloaded, 25 s had 0, 0 and 1 changes of the leader. We did not record the cause of that one.
 In the simulator, a handover lengthens the slowest decision from 143 to between 147 and 157 ms.
+
+## A successor that is known to be better
+
+Two faults showed. On 64 VMs, two leaders resigned in turn without a gain. And a leader resigned while its followers reached only it, which stopped all commits ([V6-100](../bugs/v6-100-resignation-in-a-partition.md)).
+
+| Question | Options | Choice |
+|---|---|---|
+| Can a term begin? | Durable batches of rationales; the probes of the quorum delay; a poll that every follower repeats | The poll. A light load has no batches, and the probes belong to the leader's timeouts. The poll takes the same paths as the announcements of a change, and its answers can carry the losses, so the periodic reports are gone |
+| Who must be better? | Most validators; the successor; the first successor that would stay | The last. With the successor alone, a tenth of the slow leaders would stay for good. At most two terms are passed, and only if their leaders are silent or would resign by the same rule |
+| Which loss counts? | The latest; the range over 2.5 s | The leader's least and the successor's greatest. One pause raises stolen time for 2 s, and was enough for a resignation |
+
+A lying successor can prevent a handover, and liars can complete the quorum of reports in a partition. Both need a slow host, and cost only time.
+
+The first run of this version never resigned. The machine lost a fifth or more of its time to the hypervisor, which every validator reported. Late sleeps counted half and only the greater measure counted, so
+the stopped leader reached about 0.35 at most, and no successor had less than half of that. The measures now add up, and late sleeps count more fully the more there are.

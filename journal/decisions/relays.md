@@ -39,3 +39,33 @@ The leader sent 60 MB/s instead of 146. At 4,000/s, 86% of the proposals were de
 The guess was a gain of a fifth at 2,000/s. The further hop costs what the shorter queue saves, as in the prototype.
 
 So the first version, which used relays unless they were a quarter slower, became the present one: direct, unless relays measure faster or a round has 5 MiB. That rule was not measured on the VMs.
+
+## Large committees, bursts and regions
+
+Reading the rules for 128 validators, whose leader would need about four times the traffic of 64, showed four gaps. Each has a scripted test.
+
+| Gap | Change |
+|---|---|
+| A new leader sent 16 rounds directly. If its link is the limit, each of those blocks is larger than the last | From 5 MiB a round, relays start in round 5 |
+| Below 5 MiB, a leader on a slow link needed about 128 rounds for its first comparison | It alternates until then, which takes 16 |
+| The first block of a burst exceeded three mean times to a quorum, so the leader also sent it to every member, on the link that relays should relieve | The timeout includes both hops at 1 Gbit/s |
+| Members had to be in the leader's region, so three regions had too few | Only relays must be near. They add the same short hop for a distant member |
+
+Two paired measurements on 64 VMs at 2,000/s gave rounds that were 0.55 ms (standard error 0.5) and 0.15 ms (0.3) shorter with relays. The leader therefore no longer requires a gain of a tenth.
+A direct probe of a link-bound leader delays every decision in progress, so those became rarer with their size.
+
+A relay's connections to distant members are mostly idle, so with small packets their congestion windows may cost further round trips. We could not measure that. The comparison of the routes would notice it.
+
+## Faults on real processes
+
+A temporary build used relays at any size, and made a process stop or kill itself at the moment at which it should forward. It had 24 validators on 7 cores, at 25/s.
+
+| Phase | Committed | Longest time without a commit, ms | p50, ms |
+|---|---|---|---|
+| Healthy | 150 of 150 | 291 | 265 |
+| Three relays in turn stop for up to 1.5 s | 225 of 225 | 537 | 1,318 |
+| Three validators drop what they should forward, 20 messages in all | 225 of 225 | 477 | 1,533 |
+| Healthy | 150 of 150 | 447 | 1,207 |
+| Two relays are killed | 225 of 225 | 340 | 198 |
+
+No term ended. The second healthy phase shows that the machine's other load set the p50.

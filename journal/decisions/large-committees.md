@@ -1,0 +1,55 @@
+# Large committees and saturated hosts
+
+## Problem
+
+96 validators on four cores failed 3,790 handshakes and decided nothing. After a kill of 64 validators on four cores, commits resumed late ([L25](../bugs/l25-restart-on-saturated-cpus.md)).
+Both have work that grows with `N²`, and that a fixed timer repeats while the first copy still waits for a core.
+
+## Handshakes
+
+| Option | Result |
+|---|---|
+| A few handshakes at a time | Only argued. The total work stays the same. Paused peers would hold the slots, and across regions 510 handshakes would take seconds after each heal |
+| A timeout of 30 s | A dead path would be dialed again late, and an unauthenticated client could hold its slot ten times as long |
+| **3 s, and up to 30 s while the peer's kernel acknowledges and a slot is free** | Chosen. It is the rule that established connections already have |
+
+Above 64 validators, the intervals between dials also grow with `N`. Of two starts of 80 validators on three cores, one had no failed handshake. The other had 220, while the hypervisor stole about a fifth of the CPU time.
+
+## Control messages
+
+Those 80 validators then committed 0 of 120 and 1 of 90 proposals. The idle cluster already took 2.4 of the three cores. Under load it sent 566,000 small consensus messages beside 12 blocks.
+
+| Option | Result |
+|---|---|
+| Intervals that grow with `N²` above 64 | Built first, and those two runs had it. It also slowed the probes that end an extension of the timeouts, which the 10 s promise needs. And 64 validators on four cores showed the same collapse: 36 terms in five minutes with about two blocks each |
+| **A pause of three measured delays, up to the leader timeout** | Chosen. It needs two slow probes in a row, because a single one may have spanned a partition |
+| Longer timeouts for larger committees | The promise limits the leader timeout to 987 ms, and the timeouts already follow the measured delay |
+
+With 16 scripted replicas, a round trip of 400 ms and failing terms, the pause lowered the probes from 7,140 to 1,754. It can delay the end of an extension by one leader timeout.
+The first version also paused the probes to the leader. That leader then seemed silent and lost its extension, which `TestSlowMemberOfEveryQuorumEndsNoTerm` found.
+
+KILLALL
+
+On a shared host, the default block interval now grows with `N²` above 64, which keeps the signature checks per second constant. On separate hosts a round of such a committee is longer than the interval anyway.
+
+## Simulation
+
+`BenchmarkScale` models links and syncs but no CPU time, and its blocks are about two thirds of the real size. One run each:
+
+| Validators | Rate | Links, MB/s | p50; p99, ms | The slowest 1% around a killed leader, ms | Leader, MB/s |
+|---|---|---|---|---|---|
+| 128 | 2,000/s | 200 | 111; 161 | 805 | 105 |
+SIM256
+
+So with relays the leader's link is not the limit. CPU time will be, and needs separate machines.
+
+## Three regions
+
+`tc netem` was not available, so these are simulated too, with 64 validators and a round trip of 80 ms. A decision took 9.2 rounds at 200 and at 2,000/s: a p50 of 729 and 739 ms, and a p99 of 943 and 954 ms.
+
+| Depends on distance | Finding |
+|---|---|
+| The interval of the rationales' batches | It cost half a round. With a batch in every block, the p50 at 250/s fell from 797 to 759 ms, and the p99 went from 975 to 987 ms, in one run each |
+| The leader's link | Its time adds to each round trip. [Relays](relays.md#large-committees-bursts-and-regions) now serve distant members, and a direct proposal goes to them first |
+| Timeouts | No term ended without a fault |
+| TCP's slow start after idle time, and pacing | Not measured. The simulator has neither. A socket cannot turn the first off, so the deployment guide names the host's setting |
