@@ -42,6 +42,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Pinned checkpoints](decisions/pins.md)
 - [The successor log](decisions/successor-log.md)
 - [Timeouts follow the measured quorum delay](decisions/quorum-delay.md)
+- [Large committees, saturated hosts and regions](decisions/large-committees.md)
 
 ### Ledger
 
@@ -113,6 +114,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [The author and the holder of ordered batches](decisions/ordered-rationale-batches.md)
 - [Storing and reading many small batches of rationales](decisions/storage-of-small-batches.md)
 - [Peer transport](decisions/transport.md)
+- [Who writes to the peers](decisions/shared-flushers.md)
 - [Batching small messages](decisions/batching.md)
 - [Bytes per decision](decisions/bytes-per-decision.md)
 - [The memory of unfinished frames (N84)](decisions/unfinished-frames.md)

@@ -2,7 +2,7 @@
 
 Found by a model that restored [the test of slow links](l33-slow-link-test.md). Open: the case "links of 10 KB/s" of `TestStoredLongLeaderTimeoutStillCoversSlowRounds` is an expected failure.
 
-**Symptom.** That case has one or two needless leader changes in 90 s, on each of those seeds. All its proposals commit, which the test still requires. The count is an expected failure.
+**Symptom.** That case has one or two needless leader changes in 90 s, on each of those seeds. All its proposals commit, which the test still requires. The count is an expected failure. With version 6, the test's seed has 15 changes.
 
 **Cause.** The quorum delay is measured with small probes, so it omits the transfer of a block. The stored timeout of 4 s covered that, but [is now limited](../decisions/quorum-delay.md#stored-long-timeouts-p24) so that faulty leaders stay within 10 s.
 

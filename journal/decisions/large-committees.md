@@ -1,4 +1,4 @@
-# Large committees and saturated hosts
+# Large committees, saturated hosts and regions
 
 ## Problem
 
@@ -28,7 +28,8 @@ Those 80 validators then committed 0 of 120 and 1 of 90 proposals. The idle clus
 With 16 scripted replicas, a round trip of 400 ms and failing terms, the pause lowered the probes from 7,140 to 1,754. It can delay the end of an extension by one leader timeout.
 The first version also paused the probes to the leader. That leader then seemed silent and lost its extension, which `TestSlowMemberOfEveryQuorumEndsNoTerm` found.
 
-KILLALL
+After a kill of 56 validators on three cores at 8/s, the cluster without the pause committed none of the 80 proposals of the run's last 10 s. With it, 48 committed, after a gap of 40 s.
+Those are single runs, in which the hypervisor stole up to half of the CPU time. So L25 stays open.
 
 On a shared host, the default block interval now grows with `N²` above 64, which keeps the signature checks per second constant. On separate hosts a round of such a committee is longer than the interval anyway.
 
@@ -39,13 +40,14 @@ On a shared host, the default block interval now grows with `N²` above 64, whic
 | Validators | Rate | Links, MB/s | p50; p99, ms | The slowest 1% around a killed leader, ms | Leader, MB/s |
 |---|---|---|---|---|---|
 | 128 | 2,000/s | 200 | 111; 161 | 805 | 105 |
-SIM256
 
 So with relays the leader's link is not the limit. CPU time will be, and needs separate machines.
 
 ## Three regions
 
 `tc netem` was not available, so these are simulated too, with 64 validators and a round trip of 80 ms. A decision took 9.2 rounds at 200 and at 2,000/s: a p50 of 729 and 739 ms, and a p99 of 943 and 954 ms.
+
+On 64 VMs, with relays for distant members but the earlier interval, one run at 2,000/s had a p50 of 923 ms, a p99 of 1,327 ms and rounds of 112 ms. Its leader sent 17 MB/s.
 
 | Depends on distance | Finding |
 |---|---|

@@ -43,7 +43,17 @@ The machine was shared, and its hypervisor stole up to half of the CPU time, so 
 | Blocks at 300/s | 119, 115, 145 | 193, 172, 155 |
 | CPU-ms per decision at 300/s | 17.8, 17.6, 17.5 | 20.1, 19.9, 20.6 |
 
-**With saturated cores the change was worse.** Rounds got faster, and their fixed cost took CPU time from the evidence. We had expected a lower cost per decision, and did not see one at either rate.
+With saturated cores the change looked worse, and did so again in two of three further pairs, with a p50 of 2.4, 1.9 and 1.4 s before and 2.2, 2.8 and 3.8 s after. But the later runs of those pairs lost more time to the hypervisor.
+So we ran both versions at once on the same three cores, with 8 validators and 60/s each:
+
+| Three simultaneous runs | Before | After |
+|---|---|---|
+| p50, ms | 3,607, 3,126, 1,792 | 3,338, 2,405, 1,635 |
+| p99, ms | 8,921, 6,794, 3,557 | Above 10,000, 6,159, 3,384 |
+| Blocks | 73, 54, 101 | 108, 78, 111 |
+| CPU-ms per decision | 22.1, 20.2, 19.9 | 24.7, 20.2, 19.7 |
+
+**We had expected a lower cost per decision, and saw none.** On shared cores the rounds get faster, and their fixed cost takes what the transport saves.
 
 ## The order of a broadcast
 

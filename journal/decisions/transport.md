@@ -11,7 +11,7 @@ must not wait behind evidence, a slow peer must not delay the others, and a heal
 - Two TLS connections for each pair, one for each lane. Priorities within one connection cannot overtake bytes that are already
   in the kernel's buffers.
 - A send queue belongs to its connection and ends with it, and closing discards the kernel's unsent bytes. Nothing is replayed after an outage.
-- `Send` queues the message, and the connection's goroutine encodes it. Messages above 128 KiB are streamed field by field.
+- `Send` queues the message, and [its writer](shared-flushers.md) encodes it. Messages above 128 KiB are streamed field by field.
   Encoding at `Send` would turn one 16 MiB bundle with 63 different shards into 1 GiB of queued frames.
 - Buffers come from a pool and are held only while data moves. A reader takes one after the socket is readable.
 - A protobuf field of two bytes can decode into a struct, so a limit on bytes does not bound memory. Large frames are scanned and
