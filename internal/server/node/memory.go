@@ -17,8 +17,11 @@ import (
 
 const (
 	minMemoryBudgetBytes, maxDefaultMemoryBudgetBytes = 512 << 20, 2 << 30
-	// unmanagedBytes covers the program text and other memory outside the Go runtime.
-	unmanagedBytes = 96 << 20
+	// The program text, other memory outside the Go runtime and the collector's overshoot get the budget divided by
+	// unmanagedDivisor, and at least minUnmanagedBytes.
+	unmanagedDivisor, minUnmanagedBytes = 12, 48 << 20
+	// runtimeOverheadBytes covers the stacks and the fragmentation, which count toward the runtime's limit.
+	runtimeOverheadBytes = 96 << 20
 	// A higher gcPercent saves less in collections than its page faults cost when the load rises. See journal/decisions/validator-capacity.md.
 	gcPercent           = 150
 	memoryLimitInterval = 250 * time.Millisecond
@@ -99,5 +102,6 @@ func subtractAllocationMargin(budgetBytes, maxBundleBytes int64) int64 {
 // computeMemoryLimit exceeds the budget rather than leave less than an eighth of the scanned heap for garbage:
 // a collector that runs continuously delays the decisions that would free memory. Evidence has no pointers, so it is not scanned.
 func computeMemoryLimit(budgetBytes, liveHeapBytes, scannedBytes int64) int64 {
-	return max(budgetBytes-unmanagedBytes, liveHeapBytes+min(scannedBytes, liveHeapBytes)/8+unmanagedBytes)
+	unmanagedBytes := max(budgetBytes/unmanagedDivisor, minUnmanagedBytes)
+	return max(budgetBytes-unmanagedBytes, liveHeapBytes+min(scannedBytes, liveHeapBytes)/8+runtimeOverheadBytes)
 }

@@ -15,7 +15,7 @@ func TestMemoryBudgetFollowsTheShareOfTheMachine(t *testing.T) {
 }
 
 func TestMemoryLimitLeavesRoomForGarbage(t *testing.T) {
-	for liveMiB, expectedMiB := range map[int64]int64{60: 1952, 1000: 1952, 2000: 2346} {
+	for liveMiB, expectedMiB := range map[int64]int64{60: 1877, 1000: 1877, 2000: 2346} {
 		if limitMiB := computeMemoryLimit(2<<30, liveMiB<<20, liveMiB<<20) >> 20; limitMiB != expectedMiB {
 			t.Errorf("the limit for a live heap of %d MiB is %d MiB, expected %d", liveMiB, limitMiB, expectedMiB)
 		}
@@ -23,8 +23,8 @@ func TestMemoryLimitLeavesRoomForGarbage(t *testing.T) {
 }
 
 func TestMemoryLimitStaysWithinTheBudgetForEvidenceThatFits(t *testing.T) {
-	if limitMiB := computeMemoryLimit(2<<30, 1700<<20, 50<<20) >> 20; limitMiB != 1952 {
-		t.Errorf("the limit for a live heap of 1700 MiB, of which 50 MiB are scanned, is %d MiB, expected 1952", limitMiB)
+	if limitMiB := computeMemoryLimit(2<<30, 1700<<20, 50<<20) >> 20; limitMiB != 1877 {
+		t.Errorf("the limit for a live heap of 1700 MiB, of which 50 MiB are scanned, is %d MiB, expected 1877", limitMiB)
 	}
 }
 
@@ -39,7 +39,7 @@ func TestValidatorsOnOneHostAreCounted(t *testing.T) {
 
 func TestMemoryLimitStaysWithinTheBudgetForAScannedHeapThatFits(t *testing.T) {
 	const budgetBytes, liveHeapBytes = 2048 << 20, 1400 << 20
-	if totalBytes := computeMemoryLimit(budgetBytes, liveHeapBytes, liveHeapBytes) + unmanagedBytes; totalBytes > budgetBytes {
+	if totalBytes := computeMemoryLimit(budgetBytes, liveHeapBytes, liveHeapBytes) + minUnmanagedBytes; totalBytes > budgetBytes {
 		t.Errorf("a scanned heap of %d MiB permits %d MiB, expected at most %d", liveHeapBytes>>20, totalBytes>>20, budgetBytes>>20)
 	}
 }
