@@ -88,6 +88,8 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [An agent only judges](decisions/agents-only-judge.md)
 - [Memory of judge calls in progress](decisions/memory-of-judge-calls.md)
 - [Unpacking a bundle once for a slow judge](decisions/unpack-once.md)
+- [Slow judges and the spool](decisions/slow-judges.md)
+- [Costly and large evidence delays only its sender](decisions/costly-evidence.md)
 
 ### Policies and claims
 

@@ -12,7 +12,7 @@ With judges of 5 to 60 s in 512 MiB, release 0.5 stopped admitting at 3,560 pend
 | | p50, ms | p99, ms | Over 1 s | Widened or started wider | Judge calls |
 |---|---|---|---|---|---|
 | Without rate limits | 84 | 135 | 10 of 2,000 | 1.3% | 32.2 |
-| With them | 84 | 508 | 13 of 2,000 | 1.4% | 32.2 |
+| With them | 84 | 508 | 12 of 2,000 | 1.4% | 32.2 |
 
 - **Judges' errors use half of the percentile.** About 0.5% of the proposals are widened late and pay a second judge time, of 2 to 14 s. Any other cause that hits 0.5% therefore puts seconds into the p99.
 - Rate limits cost up to 1.7 s, and only in the first 5 s, because the concurrency then recovers from the few calls that were running.
@@ -30,8 +30,9 @@ But each pending bundle took about 100 KB, and admission stopped at half of the 
 | The oldest packed bundles beyond 1/32 of the budget go to a spool | Quick judges never write. A file dies with its last bundle, usually before the kernel writes it back |
 | A task keeps the manifest only from its check to its statement | Each reader that was no checker had kept it, about 15 KB, until the decision |
 | Admission stops at five eighths of the budget | With 512 MiB, the archive, the index and open requests alone took about 130 MiB |
+| A twelfth of the budget, and at least 48 MiB, stays outside the runtime's limit | A fixed 96 MiB left 512 MiB so little garbage that the collector took 60% of one profile, and let 2 GiB exceed 2 GB |
 | A task whose judge runs is compared again after 32 s instead of 4 s | Its result, a widening and the judge timeout all wake it |
-| Up to 100 ms between batches of rationales | On 64 machines their messages fell from 45 to 17 per decision. Rounds were also longer in that run |
+| Up to 100 ms between batches of rationales | On 64 machines their messages were 17 per decision, against 44 with instant judges. Rounds of 40 ms alone would give about 23 |
 
 | Option | Why not |
 |---|---|
