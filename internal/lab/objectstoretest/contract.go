@@ -29,6 +29,12 @@ func CheckBucket(t *testing.T, bucket objectstore.Bucket) {
 	if keys, none := require.Value(bucket.List("log/0")), require.Value(bucket.List("log/2")); !slices.Equal(keys, []string{"log/0/a", "log/0/b"}) || len(none) > 0 {
 		t.Errorf("List returned %q and %q", keys, none)
 	}
+	versions := require.Value(bucket.ListVersions("log/0"))
+	require.NoError(t, bucket.Put("log/0/b", []byte("longer")))
+	if later := require.Value(bucket.ListVersions("log/0")); len(later) != 2 || later["log/0/a"] != versions["log/0/a"] ||
+		later["log/0/b"] == versions["log/0/b"] {
+		t.Errorf("ListVersions returned %q and then %q, expected another version of only log/0/b", versions, later)
+	}
 	require.NoError(t, bucket.Delete("log/0/a"))
 	_, getErr := bucket.Get("log/0/a")
 	if _, rangeErr := bucket.GetRange("log/0/a", 0, 1); !errors.Is(getErr, fs.ErrNotExist) || !errors.Is(rangeErr, fs.ErrNotExist) {

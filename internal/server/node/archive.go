@@ -49,7 +49,9 @@ func (c *ArchiveConfig) resolvePaths(baseDirectory string) {
 }
 
 func (c *ArchiveConfig) getOptions() archive.Options {
+	coldAge, coldScrubInterval := c.S3.GetColdSchedule()
 	return archive.Options{
+		ColdAge: coldAge, ColdScrubInterval: coldScrubInterval,
 		ScrubInterval: time.Duration(c.ScrubIntervalSeconds) * time.Second, ScrubRate: c.ScrubBytesPerSecond, RepairRate: c.RepairBytesPerSecond,
 		RepairCoreCount: runloop.GetCoreCount() / 4, IgnoresUnconfirmedRedactions: c.IgnoreUnconfirmedRedactions,
 	}

@@ -87,3 +87,9 @@ func (b cancelableBucket) GetRange(key string, offset, length uint64) ([]byte, e
 func (b cancelableBucket) List(directoryKey string) ([]string, error) {
 	return runBucketOperation(b, false, func() ([]string, error) { return b.directory.List(directoryKey) })
 }
+
+func (b cancelableBucket) ListVersions(directoryKey string) (map[string]string, error) {
+	return runBucketOperation(b, false, func() (map[string]string, error) {
+		return b.directory.ListVersions(directoryKey)
+	})
+}

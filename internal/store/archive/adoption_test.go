@@ -462,14 +462,15 @@ type generatedBucket struct {
 	listCount, readCount int
 }
 
-func (b *generatedBucket) List(directoryKey string) (keys []string, _ error) {
+func (b *generatedBucket) ListVersions(directoryKey string) (map[string]string, error) {
+	versions := map[string]string{}
 	if directory, err := strconv.Atoi(directoryKey[strings.IndexByte(directoryKey, '/')+1:]); err == nil {
 		b.listCount++
 		for offset := range format.SegmentsPerDirectory {
-			keys = append(keys, directoryKey+"/"+strconv.Itoa(directory*format.SegmentsPerDirectory+offset)+"-00-shard-3")
+			versions[directoryKey+"/"+strconv.Itoa(directory*format.SegmentsPerDirectory+offset)+"-00-shard-3"] = ""
 		}
 	}
-	return keys, nil
+	return versions, nil
 }
 
 func (b *generatedBucket) GetRange(key string, offset, length uint64) ([]byte, error) {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -162,6 +163,8 @@ type syntheticBucket struct {
 	absent  format.NumberSet
 	overlay map[string][]byte
 	counts  requestCounts
+	// onGet, unless nil, receives the segment of each read of a whole object.
+	onGet func(number uint64)
 }
 
 func (b *syntheticBucket) formatKey(number uint64) string {
@@ -200,6 +203,9 @@ func (b *syntheticBucket) countRead(key string, size, objectSize int) {
 func (b *syntheticBucket) Get(key string) ([]byte, error) {
 	object, err := b.loadObject(key)
 	b.countRead(key, len(object), len(object))
+	if number, _, isObject := format.ParseObjectKey(key); isObject && b.onGet != nil {
+		b.onGet(number)
+	}
 	return object, err
 }
 
@@ -251,6 +257,16 @@ func (b *syntheticBucket) List(directoryKey string) ([]string, error) {
 	}
 	slices.Sort(keys)
 	return slices.Compact(keys), nil
+}
+
+// ListVersions gives all generated objects the same version.
+func (b *syntheticBucket) ListVersions(directoryKey string) (map[string]string, error) {
+	keys, err := b.List(directoryKey)
+	versions := map[string]string{}
+	for _, key := range keys {
+		versions[key] = fmt.Sprintf("%x", sha256.Sum256(b.overlay[key]))
+	}
+	return versions, err
 }
 
 // forgeObject alters the first byte of a segment's evidence, and keeps the checksum valid.

@@ -258,6 +258,50 @@ func (c *syntheticCluster) checkSingleLoss() {
 	c.checkCount("listings after one loss", own.listings, 1.0/format.SegmentsPerDirectory)
 }
 
+// checkColdScrub compresses the year of a cycle into cycleTime, and restarts the validator halfway.
+func (c *syntheticCluster) checkColdScrub() {
+	const coldAge, cycleTime = 7 * 24 * time.Hour, time.Minute
+	count, env := c.history.segmentCount, c.services[0].env
+	coldCount := count - 1 - uint64(float64(count)*float64(coldAge)/float64(syntheticDuration))
+	readCounts, descentCount, previous := make([]int, coldCount), 0, uint64(0)
+	c.buckets[0].onGet = func(number uint64) {
+		if number < coldCount {
+			if readCounts[number]++; number/format.CatalogFanout < previous/format.CatalogFanout {
+				descentCount++
+			}
+			previous = number
+		}
+	}
+	env.ColdAge, env.ColdScrubInterval = coldAge, cycleTime
+	var peerReadCount int
+	for _, endSlot := range []uint32{1 << 19, 0} {
+		c.restartAll(c.services[0].GetProgress())
+		startedAt, hasStarted := c.now, false
+		_, peers := c.runUntil("half of the cold objects are read", func() bool {
+			isInHalf := (c.services[0].GetProgress().GetColdScrubSlot()^endSlot)&(1<<19) != 0
+			hasStarted = hasStarted || isInHalf
+			return hasStarted && !isInHalf
+		})
+		if peerReadCount += peers.reads; c.now-startedAt < cycleTime*45/100 || c.now-startedAt > cycleTime*55/100 {
+			c.t.Errorf("half of a cycle took %v, expected %v", c.now-startedAt, cycleTime/2)
+		}
+	}
+	c.buckets[0].onGet, c.services[0].env.ColdAge = nil, 0
+	readCount, groupCount := 0, int(coldCount/format.CatalogFanout)
+	for _, objectReadCount := range readCounts {
+		readCount += objectReadCount
+	}
+	// The restart and the start of the next cycle each repeat a few groups.
+	if slices.Min(readCounts) < 1 || readCount > int(coldCount)*51/50+2*format.CatalogFanout {
+		c.t.Errorf("%d reads of %d cold objects, the least of one object %d, expected one of each",
+			readCount, coldCount, slices.Min(readCounts))
+	}
+	if descentCount < groupCount/4 || descentCount > groupCount*3/4 {
+		c.t.Errorf("%d of %d groups preceded the previous one, expected a random order", descentCount, groupCount)
+	}
+	c.checkCount("reads of the peers in a cycle of the cold scrub", peerReadCount, 0.15)
+}
+
 // checkRetention drops the subtrees of the catalog as the ledger does: up to a legal hold, and then after its release.
 func (c *syntheticCluster) checkRetention() {
 	for _, retainedIndex := range []uint64{c.history.segmentCount / 10, c.history.segmentCount / 2} {
@@ -305,6 +349,7 @@ func TestThreeYearHistory(t *testing.T) {
 		c.checkScrub()
 		c.checkNewDisk()
 		c.checkSingleLoss()
+		c.checkColdScrub()
 		c.checkRetention()
 		peakBytes = append(peakBytes, c.peakBytes)
 	}

@@ -16,6 +16,8 @@ type Bucket interface {
 	GetRange(key string, offset, length uint64) ([]byte, error)
 	// List returns the sorted keys of the objects and subdirectories in a directory, which need not exist.
 	List(directoryKey string) ([]string, error)
+	// ListVersions returns, by key, a text for each object in a directory that changes with its size and its content.
+	ListVersions(directoryKey string) (map[string]string, error)
 	Delete(key string) error
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net/http"
 	"net/url"
 	"path"
@@ -49,6 +50,11 @@ type S3Config struct {
 	StorageClass string `toml:"storage_class,omitempty"`
 	LockMode     string `toml:"lock_mode,omitempty"`
 	LockDays     int    `toml:"lock_days,omitempty"`
+	// ColdAfterDays is the age at which a lifecycle rule of the bucket moves shards to a class with a retrieval fee.
+	// The scrub reads each older shard once per ColdScrubDays. It is off by default, because it needs that rule, and
+	// saves two thirds of the cost of three years. See journal/decisions/cold-storage-class.md.
+	ColdAfterDays int `toml:"cold_after_days,omitempty"`
+	ColdScrubDays int `toml:"cold_scrub_days,omitempty"`
 }
 
 type s3Bucket struct {
@@ -182,17 +188,23 @@ func (b *s3Bucket) download(key string, options minio.GetObjectOptions, timeout 
 }
 
 func (b *s3Bucket) List(directoryKey string) ([]string, error) {
+	versions, err := b.ListVersions(directoryKey)
+	return slices.Sorted(maps.Keys(versions)), err
+}
+
+// ListVersions also has the subdirectories. An entity tag depends only on the content and its upload, so a transition
+// to another storage class keeps it. It is not always the MD5 digest.
+func (b *s3Bucket) ListVersions(directoryKey string) (map[string]string, error) {
 	ctx, cancel := context.WithTimeout(b.ctx, S3TransferTimeout)
 	defer cancel()
-	var keys []string
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: path.Join(b.prefix, directoryKey) + "/"}) {
+	versions, options := map[string]string{}, minio.ListObjectsOptions{Prefix: path.Join(b.prefix, directoryKey) + "/"}
+	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if object.Err != nil {
 			return nil, object.Err
 		}
-		keys = append(keys, path.Join(directoryKey, path.Base(object.Key)))
+		versions[path.Join(directoryKey, path.Base(object.Key))] = fmt.Sprint(object.Size, " ", object.ETag)
 	}
-	slices.Sort(keys) // Subdirectories follow the objects of each page.
-	return keys, ctx.Err()
+	return versions, ctx.Err()
 }
 
 func (b *s3Bucket) Delete(key string) error {

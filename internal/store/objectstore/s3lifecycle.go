@@ -23,7 +23,10 @@ type lifecycleRule struct {
 		Days int
 		Date string
 	}
-	Transition                  []struct{ StorageClass string }
+	Transition []struct {
+		Days         int
+		StorageClass string
+	}
 	NoncurrentVersionExpiration []struct{ NoncurrentDays int }
 	// Other holds the remaining elements.
 	Other []struct{ XMLName xml.Name } `xml:",any"`
@@ -42,15 +45,24 @@ func (b *s3Bucket) readLifecycle(ctx context.Context) ([]lifecycleRule, error) {
 	return configuration.Rule, err
 }
 
+// getPrefix relies on a rule having at most one.
+func (r lifecycleRule) getPrefix() string { return r.Prefix + r.Filter.Prefix + r.Filter.And.Prefix }
+
+// appliesTo reports whether the rule affects any object without tags under prefix.
+func (r lifecycleRule) appliesTo(prefix string) bool {
+	needsTag := slices.ContainsFunc(slices.Concat(r.Filter.Tag, r.Filter.And.Tag), func(tag struct{ Key string }) bool {
+		return tag.Key != ""
+	})
+	return r.Status != "Disabled" && !needsTag &&
+		(strings.HasPrefix(prefix, r.getPrefix()) || strings.HasPrefix(r.getPrefix(), prefix))
+}
+
+func normalizeClass(class string) string { return strings.ToUpper(strings.TrimSpace(class)) }
+
+// checkLifecycle takes the rules that apply to prefix.
 func checkLifecycle(rules []lifecycleRule, prefix string) (problems []SettingsProblem, expiresOldVersions bool) {
 	for _, rule := range rules {
-		filter := rule.Filter
-		rulePrefix := rule.Prefix + filter.Prefix + filter.And.Prefix // At most one is set.
-		coversAll := strings.HasPrefix(prefix, rulePrefix)
-		needsTag := slices.ContainsFunc(slices.Concat(filter.Tag, filter.And.Tag), func(tag struct{ Key string }) bool { return tag.Key != "" })
-		if rule.Status == "Disabled" || needsTag || !coversAll && !strings.HasPrefix(rulePrefix, prefix) {
-			continue
-		}
+		coversAll := strings.HasPrefix(prefix, rule.getPrefix())
 		problems = append(problems, rule.listProblems()...)
 		for _, expiration := range rule.NoncurrentVersionExpiration {
 			expiresOldVersions = expiresOldVersions || coversAll && expiration.NoncurrentDays > 0
@@ -65,7 +77,7 @@ func (r lifecycleRule) listProblems() (problems []SettingsProblem) {
 		losesData = losesData || expiration.Days != 0 || expiration.Date != ""
 	}
 	for _, transition := range r.Transition {
-		if class := strings.ToUpper(strings.TrimSpace(transition.StorageClass)); slices.Contains(offlineStorageClasses, class) {
+		if class := normalizeClass(transition.StorageClass); slices.Contains(offlineStorageClasses, class) {
 			losesData = true
 		} else if !slices.Contains(knownStorageClasses, class) {
 			problems = append(problems, SettingsProblem{fmt.Sprintf("lifecycle rule %q moves objects to the unknown storage class %q, which must allow immediate reads", r.ID, class), false})

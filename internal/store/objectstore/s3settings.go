@@ -36,7 +36,7 @@ func (c S3Config) checkOptions() error {
 	case (c.LockMode != "" || c.LockDays != 0) && (!c.getLockMode().IsValid() || c.LockDays < 1 || c.LockDays > maxLockDays):
 		return fmt.Errorf(`lock_mode is %q and lock_days is %d, expected "governance" or "compliance", and 1 to %d`, c.LockMode, c.LockDays, maxLockDays)
 	}
-	return nil
+	return c.checkColdOptions()
 }
 
 func (c S3Config) getLockMode() minio.RetentionMode {
@@ -88,7 +88,12 @@ func listBucketProblems(ctx context.Context, config S3Config) ([]SettingsProblem
 	if err != nil && !isUnset(err) {
 		return nil, fmt.Errorf("read the lifecycle rules: %w", err)
 	}
-	problems, expiresOldVersions := checkLifecycle(rules, strings.TrimPrefix(b.prefix+"/", "/"))
+	prefix := strings.TrimPrefix(b.prefix+"/", "/")
+	rules = slices.DeleteFunc(rules, func(rule lifecycleRule) bool { return !rule.appliesTo(prefix) })
+	problems, expiresOldVersions := checkLifecycle(rules, prefix)
+	if !slices.ContainsFunc(problems, func(problem SettingsProblem) bool { return problem.LosesData }) {
+		problems = append(problems, config.checkTransitions(rules)...)
+	}
 	if versioning, err := b.client.GetBucketVersioning(ctx, b.name); err != nil && !isUnset(err) {
 		return problems, fmt.Errorf("read the versioning: %w", err)
 	} else if versioning.Enabled() && !expiresOldVersions {

@@ -53,7 +53,7 @@ func TestLifecycleRulesThatLoseOrKeepDataAreReported(t *testing.T) {
 	const offline = "<Transition><Days>90</Days><StorageClass>GLACIER</StorageClass></Transition>"
 	const online = "<Transition><Days>30</Days><StorageClass>STANDARD_IA</StorageClass></Transition>"
 	for rule, expected := range map[string]string{
-		oldVersions + online:                                            "",
+		oldVersions + online:                                            "set cold_after_days = 30",
 		oldVersions + offline + online:                                  "takes them offline",
 		oldVersions + online + offline:                                  "takes them offline",
 		oldVersions + strings.ReplaceAll(online, "STANDARD_IA", "TAPE"): `unknown storage class "TAPE"`,

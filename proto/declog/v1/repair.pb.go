@@ -185,8 +185,10 @@ type ArchiveProgress struct {
 	HasMissedOldText bool `protobuf:"varint,47,opt,name=has_missed_old_text,json=hasMissedOldText,proto3" json:"has_missed_old_text,omitempty"`
 	// converted_entries has all entries from before protocol version 4.
 	IsConversionFinished bool `protobuf:"varint,48,opt,name=is_conversion_finished,json=isConversionFinished,proto3" json:"is_conversion_finished,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The position in the cycle of the scrub of cold objects.
+	ColdScrubSlot uint32 `protobuf:"varint,50,opt,name=cold_scrub_slot,json=coldScrubSlot,proto3" json:"cold_scrub_slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveProgress) Reset() {
@@ -366,6 +368,13 @@ func (x *ArchiveProgress) GetIsConversionFinished() bool {
 	return false
 }
 
+func (x *ArchiveProgress) GetColdScrubSlot() uint32 {
+	if x != nil {
+		return x.ColdScrubSlot
+	}
+	return 0
+}
+
 // RetentionScan is the state of the search for expired entries whose configuration or ballots retention has deleted.
 type RetentionScan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -442,7 +451,7 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xf7\b\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\x9f\t\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x03(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
@@ -464,7 +473,8 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\x12has_read_old_parts\x181 \x01(\bR\x0fhasReadOldParts\x12+\n" +
 	"\x12has_found_old_part\x18. \x01(\bR\x0fhasFoundOldPart\x12-\n" +
 	"\x13has_missed_old_text\x18/ \x01(\bR\x10hasMissedOldText\x124\n" +
-	"\x16is_conversion_finished\x180 \x01(\bR\x14isConversionFinishedJ\x04\b\n" +
+	"\x16is_conversion_finished\x180 \x01(\bR\x14isConversionFinished\x12&\n" +
+	"\x0fcold_scrub_slot\x182 \x01(\rR\rcoldScrubSlotJ\x04\b\n" +
 	"\x10\x14J\x04\b\x15\x10\x18J\x04\b\x19\x10\x1cJ\x04\b\x1d\x10\x1eJ\x04\b-\x10.\"\x92\x01\n" +
 	"\rRetentionScan\x120\n" +
 	"\x14catalog_first_number\x18\x01 \x01(\x04R\x12catalogFirstNumber\x120\n" +

@@ -18,6 +18,9 @@ type Options struct {
 	ScrubInterval time.Duration
 	// ScrubRate is in bytes per second from this validator's object store. The default is 8 MiB/s, or more if a pass would exceed 30 days.
 	ScrubRate uint64
+	// The objects of segments that were sealed ColdAge before the last one are cold, unless it is 0. The scrub reads
+	// each of them once per ColdScrubInterval instead.
+	ColdAge, ColdScrubInterval time.Duration
 	// RepairRate is in bytes per second from other validators. The default is 640 MiB/s.
 	RepairRate uint64
 	// RepairCoreCount is the number of jobs that decode for rebuilds at once. The default is 1.

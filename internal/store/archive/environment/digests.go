@@ -78,8 +78,9 @@ func (e *Environment) RecordDigest(digest ObjectDigest) {
 	}
 }
 
-// DeleteDigests deletes the file and the signed object that have segmentNumber. A remaining one only takes space.
+// DeleteDigests deletes the files and the signed object that have segmentNumber. A remaining one only takes space.
 func (e *Environment) DeleteDigests(segmentNumber uint64) {
 	_ = e.Store.GetRationaleSpool().Delete(formatDigestKey(segmentNumber))
+	_ = e.Store.GetRationaleSpool().Delete(formatVersionsKey(segmentNumber / format.SegmentsPerDirectory))
 	_ = e.Bucket.Delete(e.FormatSignedDigestsKey(segmentNumber / format.SegmentsPerDirectory))
 }

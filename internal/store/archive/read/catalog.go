@@ -68,6 +68,15 @@ func (r *Reader) FindSegmentsBetween(start, end storage.Position) (format.Number
 	return format.NumberRange{First: first.GetNumber(), End: cmp.Or(last, r.Catalog.GetLast()).GetNumber() + 1}, err
 }
 
+// FindFirstNumber returns the first segment for which the monotonic predicate isReached holds, or the sealed count.
+func (r *Reader) FindFirstNumber(isReached func(*pb.Segment) bool) (uint64, error) {
+	found, err := r.walkCatalog(isReached, func(*pb.Segment) bool { return false })
+	if found == nil {
+		return r.Catalog.GetSealedCount(), err
+	}
+	return found.GetNumber(), nil
+}
+
 // FindFirstIndex returns the first index of the first segment for which the monotonic predicate isReached holds,
 // or the end of the sealed entries.
 func (r *Reader) FindFirstIndex(isReached func(*pb.Segment) bool) (uint64, error) {

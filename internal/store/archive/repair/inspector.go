@@ -1,8 +1,10 @@
 package repair
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // A read that fails is repeated after delays that double from minReadBackoff, until readRetryTimeout after the first attempt.
@@ -97,21 +100,32 @@ func (i *inspector) loadObject(segment *pb.Segment, layout format.Layout) (objec
 	return object, &digest, nil
 }
 
-// listObjects passes done the segments in the directory of number that have a key with this validator's shard index in any
-// code. Only a segment's record has the exact key, so a listing proves no object.
-func (i *inspector) listObjects(number uint64, done func(format.NumberSet, error)) {
-	var listed format.NumberSet
+// listing has the segments of a directory that have a key with this validator's shard index in any code. Only a
+// segment's record has the exact key, so a listing proves no object.
+type listing struct {
+	numbers format.NumberSet
+	// versions has a hash of the keys and versions of each.
+	versions map[uint64]uint64
+}
+
+// listObjects lists the directory of number.
+func (i *inspector) listObjects(number uint64, done func(listing, error)) {
+	var listed listing
 	i.runRead(number, func() error {
-		keys, err := i.env.Bucket.List(format.FormatDirectoryKey(i.env.Log.ID, number))
+		versions, err := i.env.Bucket.ListVersions(format.FormatDirectoryKey(i.env.Log.ID, number))
 		sizes := append(slices.Clip(i.env.Log.Membership.GetEarlierSizes()), uint32(i.env.Log.Committee.GetSize()))
-		var numbers []uint64
-		for _, key := range keys {
+		numbers := format.MakeDirectoryRange(number / format.SegmentsPerDirectory)
+		listed.versions = map[uint64]uint64{}
+		for key, version := range versions {
 			keyNumber, shardIndex, isObject := format.ParseObjectKey(key)
-			if isObject && slices.ContainsFunc(sizes, func(size uint32) bool { return environment.GetShardIndex(i.env.Self, size) == shardIndex }) {
-				numbers = append(numbers, keyNumber)
+			if isObject && numbers.Contains(keyNumber) && slices.ContainsFunc(sizes, func(size uint32) bool {
+				return environment.GetShardIndex(i.env.Self, size) == shardIndex
+			}) {
+				hash := signing.Hash("object-version", []byte(key), []byte(version))
+				listed.versions[keyNumber] += binary.BigEndian.Uint64(hash[:])
 			}
 		}
-		listed = format.NumberSet{}.AddNumbers(numbers...)
+		listed.numbers = format.NumberSet{}.AddNumbers(slices.Collect(maps.Keys(listed.versions))...)
 		return err
 	}, func(err error) { done(listed, err) })
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -18,13 +19,16 @@ const (
 
 var errUnlisted = errors.New("the listing of its directory lacks it")
 
-// inventory finds the absent objects of held segments with one listing for each format.SegmentsPerDirectory segments. It runs after a start,
-// after the loss of an object, and once per inventoryInterval. A listing can only make an object count less.
+// inventory finds the absent objects of held segments, with one listing for each format.SegmentsPerDirectory. It runs
+// after a start, after the loss of an object, and once per inventoryInterval. If objects become cold, it also finds
+// replaced ones, and lists the others once per pass of the scrub, so that it knows a version before the reads get rare.
+//
+// Invariant: a listing can only make an object count less.
 type inventory struct {
-	// pending holds the numbers of directories.
-	pending  format.NumberSet
-	position cursor
-	dueAt    time.Duration
+	// pending and active hold the numbers of directories.
+	pending, active  format.NumberSet
+	position         cursor
+	dueAt, warmDueAt time.Duration
 	// isSampling is set while the objects around a lost one are read.
 	isSampling bool
 }
@@ -40,34 +44,69 @@ func (i *inventory) addSegments(segments format.NumberSet) {
 }
 
 func (r *reconciler) listNextDirectory(done func(time.Duration)) bool {
-	i := &r.inventory
-	if now := r.env.Scheduler.GetElapsed(); i.dueAt == 0 {
-		i.dueAt = now + firstInventoryDelay
-	} else if now >= i.dueAt {
+	i, now := &r.inventory, r.env.Scheduler.GetElapsed()
+	switch {
+	case i.dueAt == 0:
+		i.dueAt, i.warmDueAt = now+firstInventoryDelay, now+r.env.ScrubInterval
+	case now >= i.dueAt:
 		i.addSegments(r.getHeld())
 		i.dueAt = now + inventoryInterval
+	case now >= i.warmDueAt && r.env.ColdAge > 0:
+		i.addSegments(r.getHeld().Intersect(format.NumberSet{r.getWarmSegments()}))
+		i.warmDueAt = now + r.env.ScrubInterval
 	}
-	directory, isFound := i.position.selectNext(i.pending)
+	directory, isFound := i.position.selectNext(i.pending.Subtract(i.active))
 	if !isFound {
 		return false
 	}
-	i.pending = i.pending.RemoveNumber(directory)
+	i.pending, i.active = i.pending.RemoveNumber(directory), i.active.AddNumbers(directory)
 	r.env.OutdatedDigests.AddDirectory(directory)
-	numbers := format.MakeDirectoryRange(directory)
-	expected := r.getPresent().Intersect(format.NumberSet{numbers})
-	r.inspector.listObjects(numbers.First, func(listed format.NumberSet, err error) {
-		if err != nil {
+	r.listDirectory(directory, func(err error) {
+		if i.active = i.active.RemoveNumber(directory); err != nil {
 			i.pending = i.pending.AddNumbers(directory)
 			done(environment.MaxProbeInterval)
-			return
+		} else {
+			done(environment.CheckPause)
 		}
-		if absent := expected.Intersect(r.getPresent()).Subtract(listed); !absent.IsEmpty() {
+	})
+	return true
+}
+
+func (r *reconciler) listDirectory(directory uint64, done func(error)) {
+	numbers := format.MakeDirectoryRange(directory)
+	expected := r.getPresent().Intersect(format.NumberSet{numbers})
+	r.inspector.listObjects(numbers.First, func(listed listing, err error) {
+		if absent := expected.Intersect(r.getPresent()).Subtract(listed.numbers); err == nil && !absent.IsEmpty() {
 			r.reportLoss(absent.GetBounds().End-1, errUnlisted)
 			r.markUnchecked(absent...)
 		}
-		done(environment.CheckPause)
+		if err != nil || r.env.ColdAge == 0 {
+			done(err)
+		} else {
+			r.compareVersions(directory, listed, func() { done(nil) })
+		}
 	})
-	return true
+}
+
+// compareVersions makes each object whose size or version has changed unverified, so that it is read in full.
+func (r *reconciler) compareVersions(directory uint64, listed listing, done func()) {
+	var changed format.NumberSet
+	var recordVersions func()
+	r.env.Scheduler.RunJob(runloop.PoolDisk, func() {
+		changed, recordVersions = r.env.CompareVersions(directory, listed.versions)
+	}, func() {
+		if changed = changed.Intersect(r.getHeld()); !changed.IsEmpty() {
+			r.env.Logger.Warn("archived objects have another size or version, and are verified again",
+				"directory", format.FormatDirectoryKey(r.env.Log.ID, changed[0].First),
+				"first_segment", changed[0].First, "count", changed.CountNumbers())
+			r.unverified = r.unverified.AddRanges(changed...)
+		}
+		if recordVersions == nil {
+			done()
+		} else {
+			r.env.Scheduler.RunJob(runloop.PoolDisk, recordVersions, done)
+		}
+	})
 }
 
 // reportLoss takes a segment whose object has disappeared. The others keep counting if a sample of them is intact,

@@ -59,6 +59,7 @@ type reconciler struct {
 	rebuild, verification *task
 	Probe                 probe
 	Scrub                 scrub
+	ColdScrub             coldScrub
 	inventory             inventory
 	suspects              suspectQueue
 	matches               digestMatches
@@ -85,6 +86,7 @@ func newReconciler(restorer *restorer, verifier *verifier, progress *pb.ArchiveP
 	r.Scrub = scrub{task: task{startOperation: r.scrubNextSegment, slotCount: 1}, nextNumber: progress.GetNextScrubbedSegment()}
 	r.rebuild = r.newSweep(0, func() format.NumberSet { return r.damaged }, r.rebuildSegment)
 	r.verification = r.newSweep(MaxActiveVerifications, r.getUnverified, r.verifySegment)
+	r.ColdScrub = newColdScrub(env, progress.GetColdScrubSlot())
 	publisher := &digestPublisher{env: env, losses: restorer.losses}
 	r.tasks = []*task{
 		{startOperation: r.pruneDirectory, slotCount: 1},
@@ -94,7 +96,9 @@ func newReconciler(restorer *restorer, verifier *verifier, progress *pb.ArchiveP
 		r.rebuild,
 		r.verification,
 		r.newSweep(1, func() format.NumberSet { return restorer.losses.zeroFilledSegments.Subtract(r.GetMissing()) }, r.refillSegment),
+		{startOperation: r.findColdEnd, slotCount: 1},
 		&r.Scrub.task,
+		r.newSweep(maxActiveColdReads, r.listDueColdSegments, r.scrubColdSegment),
 		{startOperation: r.checkNextSuspect, slotCount: 1},
 		{startOperation: r.listNextDirectory, slotCount: maxActiveListings},
 		{startOperation: publisher.publishDigests, slotCount: 1},
@@ -240,9 +244,9 @@ func (r *reconciler) adoptDirectory(lastNumber uint64, done func(time.Duration))
 	numbers, lossCount := directory.Intersect(r.unchecked).Intersect(r.unverified), r.BucketLosses.Count
 	claimed := numbers.Subtract(r.active)
 	r.active = r.active.AddRanges(claimed...)
-	r.inspector.listObjects(lastNumber, func(listed format.NumberSet, err error) {
+	r.inspector.listObjects(lastNumber, func(listed listing, err error) {
 		if err == nil && lossCount == r.BucketLosses.Count {
-			r.markDamaged(numbers.Intersect(r.unchecked).Subtract(listed)...)
+			r.markDamaged(numbers.Intersect(r.unchecked).Subtract(listed.numbers)...)
 			r.unchecked = r.unchecked.Subtract(numbers)
 		}
 		r.env.Scheduler.RunAfter(getRetryPause(err), func() { r.active = r.active.Subtract(claimed) })

@@ -100,6 +100,7 @@ func (r *Repairer) FillProgress(progress *pb.ArchiveProgress) {
 	c := r.Reconciler
 	progress.DamagedSegments, progress.UnverifiedSegments, progress.AdoptedSegments = c.damaged.EncodeRanges(), c.unchecked.EncodeRanges(), c.unverified.EncodeRanges()
 	progress.NextScrubbedSegment, progress.FirstUnprunedSegment, progress.BucketLossCount = c.Scrub.nextNumber, c.firstUnprunedNumber, c.BucketLosses.Count
+	progress.ColdScrubSlot = c.ColdScrub.getResumeSlot()
 	progress.LostEvidence, progress.ListsAdoptedSegments = r.Losses.listLostEntries().EncodeRanges(), true
 	for _, numbers := range r.Losses.zeroFilledSegments {
 		for number := numbers.First; number < numbers.End; number++ {

@@ -19,7 +19,7 @@ const (
 	maxScrubLag = time.Second
 )
 
-// scrub reads the objects in ascending passes, except those that another task reads whole.
+// scrub reads the objects in ascending passes, except the cold ones and those that another task reads whole.
 type scrub struct {
 	task
 	nextNumber   uint64
@@ -29,7 +29,10 @@ type scrub struct {
 
 func (r *reconciler) scrubNextSegment(done func(time.Duration)) bool {
 	s, stored := &r.Scrub, r.getStoredSegments()
-	remaining := format.NumberSet{}.AddRanges(stored).RemoveRange(format.NumberRange{End: s.nextNumber}).Subtract(r.damaged).Subtract(r.getUnverified())
+	if r.env.ColdAge > 0 && !r.ColdScrub.isEndKnown {
+		return false
+	}
+	remaining := format.NumberSet{}.AddRanges(r.getWarmSegments()).RemoveRange(format.NumberRange{End: s.nextNumber}).Subtract(r.damaged).Subtract(r.getUnverified())
 	if remaining.IsEmpty() && !stored.IsEmpty() {
 		s.nextNumber, s.DueAt = 0, max(s.NextPassAt, r.env.Scheduler.GetElapsed()+environment.RetryDelay)
 		s.NextPassAt = s.DueAt + r.env.ScrubInterval
@@ -52,7 +55,7 @@ func (r *reconciler) scrubSegment(number uint64, done func(time.Duration)) {
 			readCount += uint64(r.env.Log.Committee.GetFaultTolerance() + 1 + r.env.Log.ByzantineCount)
 		}
 		r.paceTask(&s.task, segment, func(size uint64) time.Duration {
-			return GetScrubPeriod(r.env.Options, readCount*size, r.getStoredSegments().CountNumbers())
+			return GetScrubPeriod(r.env.Options, readCount*size, r.getWarmSegments().CountNumbers())
 		})
 		done(getRetryPause(err))
 	})
