@@ -14,14 +14,31 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/capacity"
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
+	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 )
 
-const maxRetentionDays, maxStoragePrice = 36_500, 1_000_000
+const maxRetentionDays, maxPrice = 36_500, 1_000_000
 
 func NewCapacityCommand(app *console.Application) *cobra.Command {
 	var options capacity.Options
 	var shapeName, bundleSize string
 	var retentionDays int
+	var cold objectstore.S3Config
+	prices := &options.Prices
+	priceFlags := []struct {
+		price        *float64
+		name         string
+		defaultPrice float64
+		subject      string
+	}{
+		{&prices.Storage, "storage-price", 0.021, "1 GB of object storage for a month"},
+		{&prices.ColdStorage, "cold-storage-price", 0.004, "1 GB of the cold class for a month"},
+		{&prices.Retrieval, "retrieval-price", 0.03, "reading 1 GB from the cold class"},
+		{&prices.Write, "write-price", 0.005, "1,000 writes or listings"},
+		{&prices.Read, "read-price", 0.0004, "1,000 reads"},
+		{&prices.ColdRead, "cold-read-price", 0.01, "1,000 reads from the cold class"},
+		{&prices.Transition, "transition-price", 0.02, "moving 1,000 objects to the cold class"},
+	}
 	command := &cobra.Command{
 		Use:     "capacity [--rate R] [--bundle-size S] [--validators N]",
 		Short:   "Estimate the disk, object storage and network that a steady load needs",
@@ -51,11 +68,21 @@ func NewCapacityCommand(app *console.Application) *cobra.Command {
 				return console.NewUsageError("--readers is %d, expected 1 to %d", options.ReaderCount, options.ValidatorCount)
 			case options.RationaleBytes > rationale.MaxTextBytes:
 				return console.NewUsageError("--rationale-bytes is %d, expected at most %d", options.RationaleBytes, rationale.MaxTextBytes)
-			case !(options.StoragePrice >= 0 && options.StoragePrice <= maxStoragePrice):
-				return console.NewUsageError("--storage-price is %v, expected 0 to %d", options.StoragePrice, maxStoragePrice)
+			case cold.ColdAfterDays < 0 || cold.ColdAfterDays > objectstore.MaxColdDays:
+				return console.NewUsageError("--cold-after-days is %d, expected 0 to %d", cold.ColdAfterDays, objectstore.MaxColdDays)
+			case cold.ColdScrubDays < 1 || cold.ColdScrubDays > objectstore.MaxColdDays:
+				return console.NewUsageError("--cold-scrub-days is %d, expected 1 to %d", cold.ColdScrubDays, objectstore.MaxColdDays)
+			case command.Flags().Changed("cold-scrub-days") && cold.ColdAfterDays == 0:
+				return console.NewUsageError("--cold-scrub-days needs --cold-after-days")
 			case command.Flags().Changed("retention-days") && (retentionDays < 1 || retentionDays > maxRetentionDays):
 				return console.NewUsageError("--retention-days is %d, expected 1 to %d", retentionDays, maxRetentionDays)
 			}
+			for _, flag := range priceFlags {
+				if !(*flag.price >= 0 && *flag.price <= maxPrice) {
+					return console.NewUsageError("--%s is %v, expected 0 to %d", flag.name, *flag.price, maxPrice)
+				}
+			}
+			options.ColdAge, options.ColdScrubInterval = cold.GetColdSchedule()
 			options.Retention = time.Duration(retentionDays) * 24 * time.Hour
 			estimate, err := capacity.Measure(options)
 			if err != nil {
@@ -72,7 +99,11 @@ func NewCapacityCommand(app *console.Application) *cobra.Command {
 	flags.StringVar(&bundleSize, "bundle-size", "", "mean `SIZE` of a bundle before compression (default: that of the workload)")
 	flags.IntVar(&retentionDays, "retention-days", 0, "retention period in `DAYS` (default: three years)")
 	flags.Uint64Var(&options.RationaleBytes, "rationale-bytes", 400, "mean `LENGTH` of the text with each vote")
-	flags.Float64Var(&options.StoragePrice, "storage-price", 0.021, "`PRICE` of 1 GB of object storage for a month")
+	flags.IntVar(&cold.ColdAfterDays, "cold-after-days", 0, "`DAYS` after which shards move to the cold class (default: never)")
+	flags.IntVar(&cold.ColdScrubDays, "cold-scrub-days", objectstore.DefaultColdScrubDays, "`DAYS` between two reads of a cold shard")
+	for _, flag := range priceFlags {
+		flags.Float64Var(flag.price, flag.name, flag.defaultPrice, "`PRICE` of "+flag.subject)
+	}
 	return command
 }
 
@@ -92,6 +123,13 @@ func printCapacity(app *console.Application, options capacity.Options, e *capaci
 		formatBytes(e.DiskBytesPerSecond), formatBytes(e.HotWindowBytes), formatBytes(e.ObjectBytesPerSecond), formatBytes(e.ObjectBytes))
 	fmt.Fprintf(table, "\nAfter %.0f days, the retention period and its margin\n  entries\t%s\n  object storage of the cluster\t%s\n",
 		e.RetentionDays, humanize.Comma(int64(math.Round(e.EntryCount))), formatBytes(e.ClusterObjectBytes))
-	fmt.Fprintf(table, "  its monthly cost, at %v per GB\t%s\n", options.StoragePrice, humanize.Commaf(math.Round(e.MonthlyStorageCost)))
+	fmt.Fprint(table, "\nCost of all object stores\tin the last month\tin all\n")
+	printCost := func(name string, monthly, total float64) {
+		fmt.Fprintf(table, "  %s\t%s\t%s\n", name, humanize.Commaf(math.Round(monthly)), humanize.Commaf(math.Round(total)))
+	}
+	printCost("storage", e.MonthlyCost.Storage, e.TotalCost.Storage)
+	printCost("retrieval", e.MonthlyCost.Retrieval, e.TotalCost.Retrieval)
+	printCost("requests", e.MonthlyCost.Requests, e.TotalCost.Requests)
+	printCost("sum", e.MonthlyCost.Total, e.TotalCost.Total)
 	return table.Flush()
 }

@@ -1,5 +1,7 @@
 package mutation
 
+const signedDigestsFile = "internal/store/archive/environment/signeddigests.go"
+
 func init() {
 	mutants = append(mutants, []mutant{
 		{
@@ -16,6 +18,22 @@ func init() {
 			"a helper avoids the holders of wrong rows",
 			[]patch{{repairDirectory + "helper.go", "job.failedRun != nil && !h.isExposing", "false"}},
 			"./internal/store/archive", "TestHelpersAvoidTheHolderOfWrongRows", "expected few refusals",
+		},
+		{
+			"digests in the object store need the validator's signature",
+			[]patch{{signedDigestsFile, "})[0] {", "})[0] || true {"}},
+			"./internal/store/archive", "TestOnlyDigestsOfTheCurrentKeyVerifyAnObject", "expected the repair of the forged",
+		},
+		{
+			"the digest of an object with lost rows is not signed",
+			[]patch{{signedDigestsFile, "zeroFilled.Contains(number)", "false"}},
+			"./internal/store/archive", "TestReplayedDigestsVerifyNoObjectWithLostRows", "expected only the former",
+		},
+		{
+			"a cold object with another version is read",
+			[]patch{{repairDirectory + "inventory.go", "r.unverified = r.unverified.AddRanges(changed...)", ""}},
+			"./internal/store/archive", "TestListingFindsReplacedAndAbsentColdObjectsWithoutReadingTheOthers",
+			"expected 3 repairs",
 		},
 	}...)
 }

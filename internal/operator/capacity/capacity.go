@@ -8,6 +8,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 )
 
 // The limits of Options.
@@ -40,8 +41,9 @@ type Options struct {
 	Retention time.Duration
 	// RationaleBytes is the length of the text with each reader's vote.
 	RationaleBytes uint64
-	// StoragePrice is that of 1 GB of objects for a month.
-	StoragePrice float64
+	// Shards move to the cold class at ColdAge, unless it is 0, and are then read once per ColdScrubInterval.
+	ColdAge, ColdScrubInterval time.Duration
+	Prices                     Prices
 }
 
 // Estimate is in bytes, without the overhead of TLS, TCP and file systems.
@@ -70,6 +72,9 @@ type Estimate struct {
 	EntryCount         float64 `json:"entries"`
 	ClusterObjectBytes float64 `json:"cluster_object_storage_bytes"`
 	MonthlyStorageCost float64 `json:"monthly_storage_cost"`
+	// MonthlyCost is at the end of that period, and TotalCost the sum from its start.
+	MonthlyCost Cost `json:"monthly_cost"`
+	TotalCost   Cost `json:"total_cost"`
 }
 
 // Measure takes about a second. Its result depends only on the options.
@@ -123,6 +128,13 @@ func (s *sample) buildEstimate() *Estimate {
 	e.RetentionDays, e.EntryCount = retentionSeconds/(24*time.Hour).Seconds(), rate*retentionSeconds
 	e.ObjectBytes = e.ObjectBytesPerSecond * retentionSeconds
 	e.ClusterObjectBytes = validatorCount * e.ObjectBytes
-	e.MonthlyStorageCost = s.StoragePrice * e.ClusterObjectBytes / 1e9
+
+	model := costModel{Options: s.Options, indexBytesPerSecond: rate * indexBytesPerEntry, dataShardCount: dataShardCount}
+	model.shardBytesPerSecond = e.ObjectBytesPerSecond - model.indexBytesPerSecond
+	blocksPerSegment := float64(format.SnapshotsPerSegment * log.Parameters.GetSnapshotIntervalBlocks())
+	model.segmentsPerSecond = max(model.shardBytesPerSecond/float64(parameters.GetSegmentBytes()),
+		rate/format.MaxSegmentEntries, s.chain.blockCount/blocksPerSegment)
+	e.MonthlyCost, e.TotalCost = model.getMonthlyCost(retentionSeconds), model.getTotalCost(retentionSeconds)
+	e.MonthlyStorageCost = e.MonthlyCost.Storage
 	return e
 }

@@ -31,6 +31,8 @@ const (
 // segments before erasure coding. They leave out evidence.
 type chainRates struct {
 	blockBytes, ballotBytes, storedBytes, sealedBytes float64
+	// blockCount is per second too.
+	blockCount float64
 }
 
 // chainBuilder makes the blocks of a healthy cluster, in which every validator votes in the block after an attempt.
@@ -81,6 +83,7 @@ func (s *sample) measureChain() (err error) {
 	s.chain = chainRates{
 		blockBytes: b.totals.blockBytes / seconds, ballotBytes: b.totals.ballotBytes / seconds,
 		storedBytes: float64(b.store.GetStoredBytes()) / seconds, sealedBytes: float64(sealedBytes) / seconds,
+		blockCount: blockRate,
 	}
 	return nil
 }

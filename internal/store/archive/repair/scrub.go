@@ -12,9 +12,9 @@ import (
 const (
 	// maxScrubAttempts keeps a segment whose record is unavailable from delaying the scrub of the others.
 	maxScrubAttempts = 60
-	// Unless a rate is configured, the scrub reads at MinScrubRate, in bytes per second, or as fast as a pass of maxScrubPassTime needs.
+	// Unless a rate is configured, the scrub reads at MinScrubRate, in bytes per second, or as fast as a pass of MaxScrubPassTime needs.
 	MinScrubRate     = 8 << 20
-	maxScrubPassTime = 30 * 24 * time.Hour
+	MaxScrubPassTime = 30 * 24 * time.Hour
 	// maxScrubLag is how far the scrub catches up with its schedule, so that the latency of its reads does not lower its rate.
 	maxScrubLag = time.Second
 )
@@ -92,5 +92,5 @@ func GetScrubPeriod(o environment.Options, size, objectCount uint64) time.Durati
 	if o.ScrubRate > 0 {
 		return environment.GetTransferTime(size, o.ScrubRate)
 	}
-	return min(environment.GetTransferTime(size, MinScrubRate), maxScrubPassTime/time.Duration(max(objectCount, 1)))
+	return min(environment.GetTransferTime(size, MinScrubRate), MaxScrubPassTime/time.Duration(max(objectCount, 1)))
 }
