@@ -69,9 +69,11 @@ func NewCapacityCommand(app *console.Application) *cobra.Command {
 			case options.RationaleBytes > rationale.MaxTextBytes:
 				return console.NewUsageError("--rationale-bytes is %d, expected at most %d", options.RationaleBytes, rationale.MaxTextBytes)
 			case cold.ColdAfterDays < 0 || cold.ColdAfterDays > objectstore.MaxColdDays:
-				return console.NewUsageError("--cold-after-days is %d, expected 0 to %d", cold.ColdAfterDays, objectstore.MaxColdDays)
+				return console.NewUsageError("--cold-after-days is %d, expected 0 to %d", cold.ColdAfterDays,
+					objectstore.MaxColdDays)
 			case cold.ColdScrubDays < 1 || cold.ColdScrubDays > objectstore.MaxColdDays:
-				return console.NewUsageError("--cold-scrub-days is %d, expected 1 to %d", cold.ColdScrubDays, objectstore.MaxColdDays)
+				return console.NewUsageError("--cold-scrub-days is %d, expected 1 to %d", cold.ColdScrubDays,
+					objectstore.MaxColdDays)
 			case command.Flags().Changed("cold-scrub-days") && cold.ColdAfterDays == 0:
 				return console.NewUsageError("--cold-scrub-days needs --cold-after-days")
 			case command.Flags().Changed("retention-days") && (retentionDays < 1 || retentionDays > maxRetentionDays):
@@ -99,8 +101,10 @@ func NewCapacityCommand(app *console.Application) *cobra.Command {
 	flags.StringVar(&bundleSize, "bundle-size", "", "mean `SIZE` of a bundle before compression (default: that of the workload)")
 	flags.IntVar(&retentionDays, "retention-days", 0, "retention period in `DAYS` (default: three years)")
 	flags.Uint64Var(&options.RationaleBytes, "rationale-bytes", 400, "mean `LENGTH` of the text with each vote")
-	flags.IntVar(&cold.ColdAfterDays, "cold-after-days", 0, "`DAYS` after which shards move to the cold class (default: never)")
-	flags.IntVar(&cold.ColdScrubDays, "cold-scrub-days", objectstore.DefaultColdScrubDays, "`DAYS` between two reads of a cold shard")
+	flags.IntVar(&cold.ColdAfterDays, "cold-after-days", 0,
+		"`DAYS` after which shards move to the cold class (default: never)")
+	flags.IntVar(&cold.ColdScrubDays, "cold-scrub-days", objectstore.DefaultColdScrubDays,
+		"`DAYS` between two reads of a cold shard")
 	for _, flag := range priceFlags {
 		flags.Float64Var(flag.price, flag.name, flag.defaultPrice, "`PRICE` of "+flag.subject)
 	}
@@ -125,7 +129,8 @@ func printCapacity(app *console.Application, options capacity.Options, e *capaci
 		e.RetentionDays, humanize.Comma(int64(math.Round(e.EntryCount))), formatBytes(e.ClusterObjectBytes))
 	fmt.Fprint(table, "\nCost of all object stores\tin the last month\tin all\n")
 	printCost := func(name string, monthly, total float64) {
-		fmt.Fprintf(table, "  %s\t%s\t%s\n", name, humanize.Commaf(math.Round(monthly)), humanize.Commaf(math.Round(total)))
+		fmt.Fprintf(table, "  %s\t%s\t%s\n", name, humanize.Commaf(math.Round(monthly)),
+			humanize.Commaf(math.Round(total)))
 	}
 	printCost("storage", e.MonthlyCost.Storage, e.TotalCost.Storage)
 	printCost("retrieval", e.MonthlyCost.Retrieval, e.TotalCost.Retrieval)

@@ -22,7 +22,8 @@ func init() {
 		{
 			"digests in the object store need the validator's signature",
 			[]patch{{signedDigestsFile, "})[0] {", "})[0] || true {"}},
-			"./internal/store/archive", "TestOnlyDigestsOfTheCurrentKeyVerifyAnObject", "expected the repair of the forged",
+			"./internal/store/archive", "TestOnlyDigestsOfTheCurrentKeyVerifyAnObject",
+			"expected the repair of the forged",
 		},
 		{
 			"the digest of an object with lost rows is not signed",

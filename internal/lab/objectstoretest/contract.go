@@ -31,7 +31,8 @@ func CheckBucket(t *testing.T, bucket objectstore.Bucket) {
 	}
 	versions := require.Value(bucket.ListVersions("log/0"))
 	require.NoError(t, bucket.Put("log/0/b", []byte("longer")))
-	if later := require.Value(bucket.ListVersions("log/0")); len(later) != 2 || later["log/0/a"] != versions["log/0/a"] ||
+	if later := require.Value(bucket.ListVersions("log/0")); len(later) != 2 ||
+		later["log/0/a"] != versions["log/0/a"] ||
 		later["log/0/b"] == versions["log/0/b"] {
 		t.Errorf("ListVersions returned %q and then %q, expected another version of only log/0/b", versions, later)
 	}

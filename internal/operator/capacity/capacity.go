@@ -129,7 +129,8 @@ func (s *sample) buildEstimate() *Estimate {
 	e.ObjectBytes = e.ObjectBytesPerSecond * retentionSeconds
 	e.ClusterObjectBytes = validatorCount * e.ObjectBytes
 
-	model := costModel{Options: s.Options, indexBytesPerSecond: rate * indexBytesPerEntry, dataShardCount: dataShardCount}
+	model := costModel{Options: s.Options, indexBytesPerSecond: rate * indexBytesPerEntry,
+		dataShardCount: dataShardCount}
 	model.shardBytesPerSecond = e.ObjectBytesPerSecond - model.indexBytesPerSecond
 	blocksPerSegment := float64(format.SnapshotsPerSegment * log.Parameters.GetSnapshotIntervalBlocks())
 	model.segmentsPerSecond = max(model.shardBytesPerSecond/float64(parameters.GetSegmentBytes()),

@@ -46,7 +46,8 @@ func TestIdleClusterStillWritesBlocks(t *testing.T) {
 func TestRationalesAreStoredAsShardsAndPriced(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
-	options := Options{ValidatorCount: 4, ReaderCount: 3, Rate: 100, Shape: workload.Small, Retention: 32 * 24 * time.Hour, Prices: Prices{Storage: 2}}
+	options := Options{ValidatorCount: 4, ReaderCount: 3, Rate: 100, Shape: workload.Small,
+		Retention: 32 * 24 * time.Hour, Prices: Prices{Storage: 2}}
 	without := measure(t, options)
 	options.RationaleBytes = 1000
 	const expected = 2 * 3 * 700 * 4 / 2 * 100 * 33 * 24 * 3600 / 1e9

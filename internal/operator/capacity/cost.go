@@ -19,7 +19,8 @@ const (
 	writesPerSecond, readsPerSecond   = 0.21, 0.45
 	// coldProbesPerSecond of those reads are of the oldest object.
 	coldProbesPerSecond = 0.12
-	// For each group of format.CatalogFanout objects, the scrub reads up to headersPerGroup headers from t+1 stores, and
+	// For each group of format.CatalogFanout objects, the scrub reads up to headersPerGroup headers from
+	// t+1 stores, and
 	// from an eighth more. Each has about headerBytes.
 	headersPerGroup, headerBytes = 3, 100e3
 )
@@ -51,7 +52,8 @@ type costModel struct {
 func (m costModel) getMonthlyCost(ageSeconds float64) (cost Cost) {
 	var coldSeconds, coldFraction, coldPassesPerSecond float64
 	if m.ColdAge > 0 && ageSeconds > m.ColdAge.Seconds() {
-		coldSeconds, coldFraction, coldPassesPerSecond = ageSeconds-m.ColdAge.Seconds(), 1, 1/m.ColdScrubInterval.Seconds()
+		coldSeconds, coldFraction, coldPassesPerSecond = ageSeconds-m.ColdAge.Seconds(), 1,
+			1/m.ColdScrubInterval.Seconds()
 	}
 	warmSeconds, prices := ageSeconds-coldSeconds, m.Prices
 	coldBytes, warmBytes := m.shardBytesPerSecond*coldSeconds, m.shardBytesPerSecond*warmSeconds
@@ -70,7 +72,8 @@ func (m costModel) getMonthlyCost(ageSeconds float64) (cost Cost) {
 	writeRate := writesPerSecond + writesPerSegment*m.segmentsPerSecond + inventoryRate
 	readRate := readsPerSecond + readsPerSegment*m.segmentsPerSecond + inventoryRate + readsPerObject*warmScrubRate
 	coldReadRate := coldFraction*coldProbesPerSecond + readsPerObject*coldScrubRate
-	cost.Requests = secondsPerMonth / 1000 * (prices.Write*writeRate + prices.Read*readRate + prices.ColdRead*coldReadRate +
+	cost.Requests = secondsPerMonth / 1000 * (prices.Write*writeRate + prices.Read*readRate +
+		prices.ColdRead*coldReadRate +
 		prices.Transition*coldFraction*m.segmentsPerSecond)
 	return Cost{}.addCost(cost, float64(m.ValidatorCount))
 }

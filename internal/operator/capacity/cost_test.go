@@ -19,11 +19,13 @@ func TestEachPriceAppliesToItsQuantity(t *testing.T) {
 		"retrieval":    {Prices{Retrieval: 1}, 2 * 10 * 10 / 2 / 5},
 		"transition":   {Prices{Transition: 1000}, 2 * 10 * secondsPerMonth / secondsPerDay},
 		"cold read": {
-			Prices{ColdRead: 1000}, 2 * (10*secondsPerMonth*coldProbesPerSecond + coldSegmentMonths/5*(1+22*3*9.0/8/32)),
+			Prices{ColdRead: 1000}, 2 * (10*secondsPerMonth*coldProbesPerSecond +
+				coldSegmentMonths/5*(1+22*3*9.0/8/32)),
 		},
 	} {
 		model := costModel{
-			Options:             Options{ValidatorCount: 2, ColdAge: 2 * month, ColdScrubInterval: 5 * month, Prices: test.prices},
+			Options: Options{ValidatorCount: 2, ColdAge: 2 * month, ColdScrubInterval: 5 * month,
+				Prices: test.prices},
 			shardBytesPerSecond: 1e9 / secondsPerMonth, segmentsPerSecond: 1.0 / secondsPerDay, dataShardCount: 22,
 		}
 		if cost := model.getTotalCost(12 * secondsPerMonth); math.Abs(cost.Total/test.expected-1) > 0.005 {

@@ -44,7 +44,8 @@ func TestListingFindsReplacedAndAbsentColdObjectsWithoutReadingTheOthers(t *test
 	c.restartAll(c.services[0].GetProgress()) // The versions are in the data directory.
 	c.runForAtLeast(30 * time.Second)
 	if read = read.Intersect(format.NumberSet{{End: 90}}); !bucket.isIntact(0) || read.CountNumbers() != 3 {
-		t.Errorf("the cold objects %v were read, and the store is intact: %t, expected 3 repairs", read, bucket.isIntact(0))
+		t.Errorf("the cold objects %v were read, and the store is intact: %t, expected 3 repairs", read,
+			bucket.isIntact(0))
 	}
 	for _, name := range []string{bucket.formatKey(20), bucket.formatKey(40), "segment=60"} {
 		if !strings.Contains(c.errorLog.String(), name) {
@@ -76,6 +77,7 @@ func TestColdScrubFindsACorruptObjectWithinACycle(t *testing.T) {
 	c.restartAll(c.services[0].GetProgress())
 	own, _ := c.runForAtLeast(cycleTime + 5*time.Second)
 	if !bucket.isIntact(0) || own.uploads != 1 || !strings.Contains(c.errorLog.String(), bucket.formatKey(50)) {
-		t.Errorf("the requests are %+v with the log %q, expected the repair and the key of segment 50", own, &c.errorLog)
+		t.Errorf("the requests are %+v with the log %q, expected the repair and the key of segment 50", own,
+			&c.errorLog)
 	}
 }

@@ -44,7 +44,9 @@ func (n *partNetwork) Send(peer int, lane runloop.Lane, message *pb.PeerMessage)
 }
 
 // newHelpedCluster has 7 validators, of which validator 0 has an empty store. The keys of faults are validators.
-func newHelpedCluster(t *testing.T, segmentCount uint64, faults map[int]helperFault) (*syntheticCluster, []*partNetwork) {
+func newHelpedCluster(
+	t *testing.T, segmentCount uint64, faults map[int]helperFault,
+) (*syntheticCluster, []*partNetwork) {
 	c := newSyntheticCluster(t, newEpochFixture(7, 1), segmentCount)
 	c.bucketLatency, c.buckets[0].absent = 20*time.Millisecond, format.NumberSet{{End: segmentCount}}
 	var networks []*partNetwork
@@ -76,7 +78,8 @@ func TestAllPeersShareARebuild(t *testing.T) {
 	c.rebuildAll()
 	for helper, network := range networks[1:] {
 		if network.partCount < segmentCount/12 || network.partCount > segmentCount/3 {
-			t.Errorf("helper %d rebuilt %d of %d parts, expected about a sixth", helper+1, network.partCount, segmentCount)
+			t.Errorf("helper %d rebuilt %d of %d parts, expected about a sixth", helper+1, network.partCount,
+				segmentCount)
 		}
 	}
 	if networks[0].spanCount > 0 {
@@ -122,7 +125,8 @@ func TestFaultyHelpersNeitherAlterNorStallARebuild(t *testing.T) {
 		for helper, validator := range c.history.log.Validators {
 			isNamed := strings.Contains(c.errorLog.String(), "validator="+validator.GetName()+" ")
 			if isNamed != (test.isLiar && (helper == 2 || helper == 5)) {
-				t.Errorf("%s: the log names helper %d: %t, expected only the liars\n%s", name, helper, isNamed, &c.errorLog)
+				t.Errorf("%s: the log names helper %d: %t, expected only the liars\n%s", name, helper, isNamed,
+					&c.errorLog)
 			}
 		}
 	}
@@ -178,7 +182,9 @@ func (v *virtualCluster) requestPart(helper int, segment *pb.Segment, edit func(
 		RebuiltPart: &pb.IndexRange{End: layout.GetRowsSize(segment)},
 	}
 	edit(request)
-	v.services[helper].server.ServeRead(0, request, func(response *pb.SegmentReadResponse) { data = response.GetData() })
+	v.services[helper].server.ServeRead(0, request, func(response *pb.SegmentReadResponse) {
+		data = response.GetData()
+	})
 	v.runFor(time.Second)
 	return data
 }
@@ -221,7 +227,8 @@ func TestHelperSendsNoRedactedShard(t *testing.T) {
 			v.redactEntries(require.Value(format.DecodeEntry(bundle.Bundles[0].Entry)))
 			v.advanceFor(5 * time.Second)
 		}
-		if data := v.requestPart(1, bundle.Segment, func(*pb.SegmentReadRequest) {}); bytes.Contains(data, row) == isRedacted {
+		data := v.requestPart(1, bundle.Segment, func(*pb.SegmentReadRequest) {})
+		if bytes.Contains(data, row) == isRedacted {
 			t.Errorf("the response has the shard: %t, expected the opposite of isRedacted", isRedacted)
 		}
 	}

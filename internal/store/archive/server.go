@@ -169,7 +169,8 @@ func (s *server) ServeRead(peer int, request *pb.SegmentReadRequest, respond fun
 func (s *server) mayServe(peer int, request *pb.SegmentReadRequest) bool {
 	switch {
 	case request.GetRebuiltPart() != nil:
-		return request.GetLength() == 0 && peer < s.env.Log.Committee.GetSize() && !s.env.IsReadOnly && !s.env.IsDeparted()
+		return request.GetLength() == 0 && peer < s.env.Log.Committee.GetSize() && !s.env.IsReadOnly &&
+			!s.env.IsDeparted()
 	case request.GetConfirmsObject():
 		return request.GetLength() == 0 && peer != s.env.Self && !s.env.IsReadOnly && !s.env.IsDeparted()
 	case request.GetConfirmsOldRationale():

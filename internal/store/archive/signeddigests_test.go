@@ -51,10 +51,15 @@ func TestOnlyDigestsOfTheCurrentKeyVerifyAnObject(t *testing.T) {
 		"genuine digests": func(_ *syntheticCluster, genuine []byte) []byte { return genuine },
 		"an altered record": func(c *syntheticCluster, genuine []byte) []byte {
 			altered := c.signForgedDigest(forged, fixture.Validators[0])
-			return slices.Concat(altered[:len(altered)-signing.SignatureSize], genuine[len(genuine)-signing.SignatureSize:])
+			return slices.Concat(altered[:len(altered)-signing.SignatureSize],
+				genuine[len(genuine)-signing.SignatureSize:])
 		},
-		"a peer's key":     func(c *syntheticCluster, _ []byte) []byte { return c.signForgedDigest(forged, fixture.Validators[1]) },
-		"the previous key": func(c *syntheticCluster, _ []byte) []byte { return c.signForgedDigest(forged, previous.Validators[0]) },
+		"a peer's key": func(c *syntheticCluster, _ []byte) []byte {
+			return c.signForgedDigest(forged, fixture.Validators[1])
+		},
+		"the previous key": func(c *syntheticCluster, _ []byte) []byte {
+			return c.signForgedDigest(forged, previous.Validators[0])
+		},
 	} {
 		c := newSignedCluster(t, fixture, 20)
 		bucket, key := c.buckets[0], c.services[0].env.FormatSignedDigestsKey(0)
@@ -65,7 +70,8 @@ func TestOnlyDigestsOfTheCurrentKeyVerifyAnObject(t *testing.T) {
 			peer.repairer.StartRepairs()
 		}
 		if own, _ := c.runUntil("all objects count", c.areAllCounted); !bucket.isIntact(0) || own.uploads != 1 {
-			t.Errorf("with %s, the store counts after %d uploads, expected the repair of the forged object", name, own.uploads)
+			t.Errorf("with %s, the store counts after %d uploads, expected the repair of the forged object", name,
+				own.uploads)
 		}
 	}
 }
@@ -112,7 +118,8 @@ func TestReplayedDigestsVerifyNoObjectWithLostRows(t *testing.T) {
 	for _, segment := range env.GetCatalog()[:2] {
 		digest := environment.HashObject(segment, require.Value(env.Bucket.Get(env.FormatOwnKey(segment))))
 		hasLostRows := v.services[3].repairer.HasLostRows(segment.GetNumber())
-		if isSigned := env.IsDigestSigned(digest); isSigned == hasLostRows || hasLostRows != (segment.GetNumber() == 0) {
+		if isSigned := env.IsDigestSigned(digest); isSigned == hasLostRows ||
+			hasLostRows != (segment.GetNumber() == 0) {
 			t.Errorf("segment %d has lost rows: %t, and a signed digest: %t, expected only the former for segment 0",
 				segment.GetNumber(), hasLostRows, isSigned)
 		}
@@ -139,7 +146,8 @@ func TestScatteredLossesAreFoundByListingAndNamed(t *testing.T) {
 	c.errorLog.Reset()
 	c.buckets[0].absent = format.NumberSet{}.AddNumbers(0, 30, 60) // The probe reads only the first.
 	own, _ := c.runForAtLeast(15 * time.Second)
-	if !c.buckets[0].isIntact(0) || own.uploads != 3 || !strings.Contains(c.errorLog.String(), c.buckets[0].formatKey(0)) {
+	if !c.buckets[0].isIntact(0) || own.uploads != 3 ||
+		!strings.Contains(c.errorLog.String(), c.buckets[0].formatKey(0)) {
 		t.Errorf("the requests are %+v with the log %q, expected 3 repairs and the first one's key", own, &c.errorLog)
 	}
 }

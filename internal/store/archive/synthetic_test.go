@@ -168,7 +168,8 @@ type syntheticBucket struct {
 }
 
 func (b *syntheticBucket) formatKey(number uint64) string {
-	return format.FormatObjectKey(b.history.log.ID, number, format.GetHeaderRoot(b.history.getRecord(number)), b.shardIndex)
+	return format.FormatObjectKey(b.history.log.ID, number, format.GetHeaderRoot(b.history.getRecord(number)),
+		b.shardIndex)
 }
 
 // findGenerated returns the number of the segment whose generated object has key.
@@ -194,7 +195,8 @@ func (b *syntheticBucket) loadObject(key string) ([]byte, error) {
 
 func (b *syntheticBucket) countRead(key string, size, objectSize int) {
 	if _, _, isObject := format.ParseObjectKey(key); isObject {
-		if b.counts.reads, b.counts.readBytes = b.counts.reads+1, b.counts.readBytes+size; size > 0 && size == objectSize {
+		if b.counts.reads, b.counts.readBytes = b.counts.reads+1, b.counts.readBytes+size; size > 0 &&
+			size == objectSize {
 			b.counts.wholeReads++
 		}
 	}

@@ -111,11 +111,13 @@ func (c *syntheticCluster) runUntil(description string, isDone func() bool) (own
 	}
 	for isStarted := false; !isStarted || !isDone(); isStarted = true {
 		if c.now-startedAt > time.Minute+time.Duration(c.history.segmentCount)*time.Second {
-			c.t.Fatalf("timed out waiting until %s, with the status {%v}\n%s", description, service.GetStatus(), &c.errorLog)
+			c.t.Fatalf("timed out waiting until %s, with the status {%v}\n%s", description, service.GetStatus(),
+				&c.errorLog)
 		}
 		for peer := 1; peer < len(c.services); peer++ {
 			service.repairer.Availability.AddReport(peer, &pb.Holdings{
-				MissingSegments: []*pb.IndexRange{{First: c.history.segmentCount}}, ObjectStoreId: string(rune('a' + peer)),
+				MissingSegments: []*pb.IndexRange{{First: c.history.segmentCount}},
+				ObjectStoreId:   string(rune('a' + peer)),
 			})
 		}
 		service.anchor.UpdateAnchor(certificate, false)
@@ -148,7 +150,8 @@ func measureReachableBytes(value reflect.Value, visited map[uintptr]bool) (size 
 	case reflect.Interface:
 		size = measureReachableBytes(value.Elem(), visited)
 	case reflect.Struct:
-		isExcluded := value.Type() == reflect.TypeFor[environment.Config]() || strings.Contains(value.Type().PkgPath(), "lru")
+		isExcluded := value.Type() == reflect.TypeFor[environment.Config]() ||
+			strings.Contains(value.Type().PkgPath(), "lru")
 		for index := 0; index < value.NumField() && !isExcluded; index++ {
 			size += measureReachableBytes(value.Field(index), visited)
 		}
@@ -183,7 +186,8 @@ func (c *syntheticCluster) checkLookups() {
 			return r.GetPackedBundle(index)
 		})
 		if err != nil || !bytes.Equal(packed, c.history.generateEvidence(index)) {
-			c.t.Fatalf("the evidence of entry %d is %x with the error %v, expected the generated one", index, packed, err)
+			c.t.Fatalf("the evidence of entry %d is %x with the error %v, expected the generated one", index, packed,
+				err)
 		}
 	}
 	for _, bucket := range c.buckets {
@@ -201,7 +205,9 @@ func (c *syntheticCluster) checkRebuild() {
 	bucket, count := c.buckets[0], c.history.segmentCount
 	bucket.absent = format.NumberSet{{End: count}}
 	c.replaceDisk()
-	first, firstPeers := c.runUntil("a sixth is rebuilt", func() bool { return bucket.absent.CountNumbers() < count*5/6 })
+	first, firstPeers := c.runUntil("a sixth is rebuilt", func() bool {
+		return bucket.absent.CountNumbers() < count*5/6
+	})
 	progress := c.services[0].GetProgress()
 	second, secondPeers := c.runUntil("half is rebuilt", func() bool { return bucket.absent.CountNumbers() < count/2 })
 	c.restartAll(progress)
@@ -252,7 +258,8 @@ func (c *syntheticCluster) checkSingleLoss() {
 		return c.now >= endTime
 	})
 	if !c.buckets[0].isIntact(0) || own.uploads != 1 || !uncounted.RemoveNumber(lost).IsEmpty() {
-		c.t.Errorf("the segments %v did not count, and %d were uploaded, expected only %d", uncounted, own.uploads, lost)
+		c.t.Errorf("the segments %v did not count, and %d were uploaded, expected only %d", uncounted, own.uploads,
+			lost)
 	}
 	c.checkCount("reads besides the scrub's after one loss", own.reads-own.wholeReads, 0)
 	c.checkCount("listings after one loss", own.listings, 1.0/format.SegmentsPerDirectory)

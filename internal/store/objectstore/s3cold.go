@@ -68,10 +68,11 @@ func (c S3Config) checkTransitions(rules []lifecycleRule) (problems []SettingsPr
 			case !slices.Contains(feeStorageClasses, class):
 			case c.ColdAfterDays == 0 || c.ColdAfterDays > max(transition.Days, 1):
 				addProblem(false, "lifecycle rule %q moves objects to %s after %d days, and the scrub then pays for "+
-					"frequent reads of them; set cold_after_days = %d", rule.ID, class, transition.Days, max(transition.Days, 1))
+					"frequent reads of them; set cold_after_days = %d", rule.ID, class, transition.Days,
+					max(transition.Days, 1))
 			case !strings.HasSuffix(rule.getPrefix(), shardPrefixEnd):
-				addProblem(false, "lifecycle rule %q also moves the search index to %s, so each lookup pays for its reads; "+
-					"use the prefix PREFIX/LOG%s", rule.ID, class, shardPrefixEnd)
+				addProblem(false, "lifecycle rule %q also moves the search index to %s, "+
+					"so each lookup pays for its reads; use the prefix PREFIX/LOG%s", rule.ID, class, shardPrefixEnd)
 			}
 		}
 	}

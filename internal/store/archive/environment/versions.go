@@ -7,7 +7,8 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 )
 
-// This file keeps, in the data directory, a hash of the size and the version that each object had in the latest listing.
+// This file keeps, in the data directory, a hash of the size and the version that each object had in the
+// latest listing.
 // They are derived data: without them, the next listing finds no change. All functions block, and one job at a time
 // calls them for a directory.
 //

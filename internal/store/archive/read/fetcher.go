@@ -66,8 +66,10 @@ type readServer interface {
 func NewFetcher(env *environment.Environment, ownServer readServer) *Fetcher {
 	return &Fetcher{
 		env: env, ownServer: ownServer, PeerCount: len(env.Log.ListPeers()),
-		OnDamage: func(uint64, validatorset.Set) {}, longQueries: hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler),
-		active: hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler), Queries: hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler),
+		OnDamage:    func(uint64, validatorset.Set) {},
+		longQueries: hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler),
+		active:      hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler),
+		Queries:     hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler),
 	}
 }
 

@@ -70,7 +70,8 @@ func (f *Fetcher) FetchSpan(
 // DecodeShards takes a run within the span. It returns the verified content of each of its encodings, and their shards
 // at the index of the span's layout.
 func (s *Span) DecodeShards(requested format.Run) (contents [][]byte, shards []*pb.Shard, err error) {
-	return s.layout.DecodeRun(requested.Encodings, SelectRows(s.layout.Coder, s.cutRows(requested)), s.layout.ShardIndex)
+	return s.layout.DecodeRun(requested.Encodings, SelectRows(s.layout.Coder, s.cutRows(requested)),
+		s.layout.ShardIndex)
 }
 
 func (s *Span) cutRows(requested format.Run) []ReceivedRow {

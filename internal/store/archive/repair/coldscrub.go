@@ -79,7 +79,8 @@ func (r *reconciler) getWarmSegments() format.NumberRange {
 	return format.NumberRange{First: max(stored.First, r.ColdScrub.end), End: stored.End}
 }
 
-// findColdEnd takes the ages from the catalog's sealing times. After a correction of ledger time they are not monotonic,
+// findColdEnd takes the ages from the catalog's sealing times. After a correction of ledger time they are
+// not monotonic,
 // which can only give a segment the other of the two schedules.
 func (r *reconciler) findColdEnd(done func(time.Duration)) bool {
 	s := &r.ColdScrub
@@ -118,8 +119,10 @@ func (r *reconciler) listDueColdSegments() format.NumberSet {
 		s.pending = selectReadable(s.pending)
 	}
 	for s.slotDueAt = max(s.slotDueAt, now-maxColdLagSlots*slotTime); s.pending.IsEmpty() && s.slotDueAt <= now; {
-		for first := s.getFirstGroup(s.nextSlot) * coldGroupSize; first < cold.End; first += coldSlotCount * coldGroupSize {
-			s.pending = selectReadable(s.pending.AddRanges(format.NumberRange{First: first, End: first + coldGroupSize}))
+		first := s.getFirstGroup(s.nextSlot) * coldGroupSize
+		for ; first < cold.End; first += coldSlotCount * coldGroupSize {
+			s.pending = selectReadable(s.pending.AddRanges(format.NumberRange{First: first, End: first +
+				coldGroupSize}))
 		}
 		s.nextSlot, s.slotDueAt, s.failureCount = (s.nextSlot+1)%coldSlotCount, s.slotDueAt+max(slotTime, 1), 0
 	}

@@ -60,7 +60,11 @@ func (i *inspector) inspectObject(number uint64, inspect func(*pb.Segment, forma
 			done(nil, err)
 			return
 		}
-		i.runRead(number, func() error { return inspect(segment, layout) }, func(err error) {
+		i.runRead(number, func() error {
+			err := inspect(segment, layout)
+			i.env.CountBucketAnswer(err) // A listing does not count, because it can succeed while reads hang.
+			return err
+		}, func(err error) {
 			if objectstore.IsLoss(err) {
 				err = fmt.Errorf("%s: %w", i.env.FormatOwnKey(segment), err)
 			}
@@ -139,7 +143,7 @@ func (i *inspector) runRead(number uint64, request func() error, done func(error
 	var runAttempt func()
 	runAttempt = func() {
 		scheduler.RunJob(runloop.PoolArchive, func() { err = request() }, func() {
-			if i.env.CountBucketAnswer(err); err != nil && !objectstore.IsLoss(err) {
+			if err != nil && !objectstore.IsLoss(err) {
 				if scheduler.GetElapsed()+backoff <= startedAt+readRetryTimeout {
 					scheduler.RunAfter(backoff, runAttempt)
 					backoff *= 2

@@ -12,7 +12,8 @@ import (
 const (
 	// maxScrubAttempts keeps a segment whose record is unavailable from delaying the scrub of the others.
 	maxScrubAttempts = 60
-	// Unless a rate is configured, the scrub reads at MinScrubRate, in bytes per second, or as fast as a pass of MaxScrubPassTime needs.
+	// Unless a rate is configured, the scrub reads at MinScrubRate, in bytes per second, or as fast as a
+	// pass of MaxScrubPassTime needs.
 	MinScrubRate     = 8 << 20
 	MaxScrubPassTime = 30 * 24 * time.Hour
 	// maxScrubLag is how far the scrub catches up with its schedule, so that the latency of its reads does not lower its rate.
@@ -32,7 +33,8 @@ func (r *reconciler) scrubNextSegment(done func(time.Duration)) bool {
 	if r.env.ColdAge > 0 && !r.ColdScrub.isEndKnown {
 		return false
 	}
-	remaining := format.NumberSet{}.AddRanges(r.getWarmSegments()).RemoveRange(format.NumberRange{End: s.nextNumber}).Subtract(r.damaged).Subtract(r.getUnverified())
+	remaining := format.NumberSet{}.AddRanges(r.getWarmSegments()).RemoveRange(format.NumberRange{End: s.nextNumber}).
+		Subtract(r.damaged).Subtract(r.getUnverified())
 	if remaining.IsEmpty() && !stored.IsEmpty() {
 		s.nextNumber, s.DueAt = 0, max(s.NextPassAt, r.env.Scheduler.GetElapsed()+environment.RetryDelay)
 		s.NextPassAt = s.DueAt + r.env.ScrubInterval

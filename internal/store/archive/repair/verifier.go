@@ -64,7 +64,8 @@ func (v *verifier) isInherited(segment *pb.Segment) bool {
 	return segment.GetNumber() < v.inheritedEnd
 }
 
-// proveObject is inspector.checkObject, and for an object without a recorded or signed digest also passes done an error unless it is proven.
+// proveObject is inspector.checkObject, and for an object without a recorded or signed digest also passes
+// done an error unless it is proven.
 // It records the digest of an object that passes, so that later calls need no peer.
 func (v *verifier) proveObject(number uint64, done func(*pb.Segment, error)) {
 	var unproven *unprovenObject
