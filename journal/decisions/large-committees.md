@@ -13,7 +13,8 @@ Both have work that grows with `N²`, and that a fixed timer repeats while the f
 | A timeout of 30 s | A dead path would be dialed again late, and an unauthenticated client could hold its slot ten times as long |
 | **3 s, and up to 30 s while the peer's kernel acknowledges and a slot is free** | Chosen. It is the rule that established connections already have |
 
-Above 64 validators, the intervals between dials also grow with `N`. Of two starts of 80 validators on three cores, one had no failed handshake. The other had 220, while the hypervisor stole about a fifth of the CPU time.
+A proxy without a backend also acknowledges, and would then have delayed the dial after a heal. So the dialer, unlike the first version, extends its timeout only while other handshakes succeed.
+Above 64 validators, the intervals between dials also grow with `N`. Of two starts of 80 validators on three cores with that first version, one had no failed handshake. The other had 220, while the hypervisor stole about a fifth of the CPU time.
 
 ## Control messages
 

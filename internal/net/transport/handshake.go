@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/clock"
@@ -28,6 +29,8 @@ type handshaker struct {
 	clientConfigs [][laneCount]*tls.Config
 	// inboundSlots has an element for each inbound connection that is not authenticated.
 	inboundSlots chan struct{}
+	// succeededAt is the end of the latest successful handshake with a validator, or nil.
+	succeededAt atomic.Pointer[time.Time]
 }
 
 func formatProtocol(version int, logID signing.Digest, epoch uint64, lane runloop.Lane) string {
@@ -98,7 +101,7 @@ func (h *handshaker) findDialingPeer(publicKey []byte) int {
 
 // connect authenticates an outbound connection. It closes conn on error.
 func (h *handshaker) connect(ctx context.Context, conn *net.TCPConn, peer int, lane runloop.Lane) (*connection, error) {
-	c, err := h.runHandshake(ctx, conn, tls.Client, h.clientConfigs[peer][lane])
+	c, err := h.runHandshake(ctx, conn, tls.Client, h.clientConfigs[peer][lane], h.hasRecentSuccess)
 	if err == nil {
 		c.peer = peer
 	}
@@ -107,7 +110,7 @@ func (h *handshaker) connect(ctx context.Context, conn *net.TCPConn, peer int, l
 
 // accept authenticates an inbound connection. It closes conn on error.
 func (h *handshaker) accept(ctx context.Context, conn *net.TCPConn) (*connection, error) {
-	c, err := h.runHandshake(ctx, conn, tls.Server, h.serverConfig)
+	c, err := h.runHandshake(ctx, conn, tls.Server, h.serverConfig, h.hasFreeSlot)
 	if err == nil {
 		state := c.tlsConn.ConnectionState()
 		c.peer = h.findDialingPeer(identity.GetPeerKey(&state))
@@ -117,6 +120,7 @@ func (h *handshaker) accept(ctx context.Context, conn *net.TCPConn) (*connection
 
 func (h *handshaker) runHandshake(
 	ctx context.Context, conn *net.TCPConn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
+	mayExtendTimeout func() bool,
 ) (c *connection, err error) {
 	defer func() {
 		if err != nil {
@@ -130,7 +134,7 @@ func (h *handshaker) runHandshake(
 	ctx, cancel := context.WithTimeout(ctx, maxHandshakeTimeout)
 	defer cancel()
 	defer time.AfterFunc(handshakeTimeout, func() {
-		for h.mayExtendHandshake(socket) && clock.Sleep(ctx, tickInterval) {
+		for mayExtendTimeout() && socket.isPathAlive() && clock.Sleep(ctx, tickInterval) {
 		}
 		cancel()
 	}).Stop()
@@ -146,10 +150,18 @@ func (h *handshaker) runHandshake(
 	if lane < 0 && !h.isEpochProtocol(protocol) {
 		return nil, fmt.Errorf("ALPN protocol is %q, expected one of %q", protocol, h.protocols)
 	}
+	if lane >= 0 {
+		h.succeededAt.Store(new(time.Now()))
+	}
 	return &connection{lane: runloop.Lane(lane), socket: socket, tlsConn: tlsConn}, nil
 }
 
-// mayExtendHandshake reports false while all inbound slots are taken, so that slow clients cannot hold them for longer.
-func (h *handshaker) mayExtendHandshake(socket *socket) bool {
-	return len(h.inboundSlots) < cap(h.inboundSlots) && socket.isPathAlive()
+// hasFreeSlot keeps slow clients from holding all inbound slots for longer than handshakeTimeout.
+func (h *handshaker) hasFreeSlot() bool { return len(h.inboundSlots) < cap(h.inboundSlots) }
+
+// hasRecentSuccess tells a queue of handshakes from a proxy or a wrong host that acknowledges and never answers, which
+// must not delay the next dial.
+func (h *handshaker) hasRecentSuccess() bool {
+	succeededAt := h.succeededAt.Load()
+	return succeededAt != nil && time.Since(*succeededAt) < handshakeTimeout
 }

@@ -106,3 +106,20 @@ func TestSilentClientsLoseTheirSlotsOnceAllAreTaken(t *testing.T) {
 	nodes[0].startRunning(t)
 	nodes[1].waitForConnections(t, 0) // testTimeout is below maxHandshakeTimeout.
 }
+
+func TestHostThatNeverAnswersIsDialedAgainAfterTheHandshakeTimeout(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	nodes := newTestNodes(t, 2)
+	nodes[0].startRunning(t)
+	listener := nodes[1].listener
+	require.NoError(t, listener.SetDeadline(time.Now().Add(maxHandshakeTimeout-handshakeTimeout)))
+	// Overlapping dials can open further connections, which send nothing.
+	for helloCount := 0; helloCount <= int(laneCount); {
+		conn := require.Value(listener.Accept())
+		defer conn.Close()
+		if size, _ := conn.Read(make([]byte, 1)); size > 0 {
+			helloCount++
+		}
+	}
+}
