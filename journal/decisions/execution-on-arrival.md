@@ -95,3 +95,5 @@ A decision took 5.53 blocks instead of 5.76 without any wait, so it saved 3% of 
 In that series, one run without the lookahead had a round of 21.0 ms, as with it. The wait then covered the leader's execution, so the run does not show what the lookahead gains without the wait.
 
 **A rollback keeps the clients' requests.** It used to fail them all, as the installation of a snapshot must.
+
+**The lookahead paid only with spare processors.** [The timeline of a round](round-timeline.md) has those runs, and its earlier start.

@@ -89,7 +89,14 @@ A further run of 60 s on other hosts had a base of 17.9 ms, 9.39 rounds and 170 
 
 That ballot of attempts saves 1% of the rounds in both runs, and may cost more, so the commit "Remove the ballot of attempts between votes" deleted it.
 
+A third run of 69 s had the faster ledger and quieter hosts: a base of 12.3 ms, 9.55 rounds and 118 ms. Its unconnected switch showed -0.04 ms and -1 ms.
+A batch in every third block gave -0.53 ms, +0.25 rounds and -3 ms, with a standard error of 2. No wait for stragglers gave +0.07 ms, +0.12 rounds and +3 ms.
+So the optimum of the interval is flat between 2 and 3. It stays at 2, which [halves cleanly across regions](../../docs/internals/rationales.md).
+
 ## The lookahead starts with the proposal
 
 It used to start after the leader's own execution of the parent. At 4,000/s its result came after 26 ms, and in time for only 64% of the certificates; with gates, for 77%.
 In the other rounds the leader executed the block twice, and still made the followers wait. It now starts when the block is stored, beside the loop.
+
+The parts of a large payload are now compressed in a job too. On the loop they had taken 9% of its CPU time beside slow judges, while the votes arrived.
+Neither change was measured by itself. With both and the faster ledger, the result came after 17 ms at 4,000/s, in time for 86% of the certificates.
