@@ -98,7 +98,6 @@ func (e *Executor) Finalize(id signing.Digest, block *pb.Block) *ExecutedBlock {
 		e.finalized.publishGovernance()
 	}
 	e.finalized.timeMs.Store(e.speculative.GetTimeMs())
-	copy(e.finalized.finalizationTimes[1:], e.finalized.finalizationTimes[:])
-	e.finalized.finalizationTimes[0] = e.environment.GetElapsed()
+	e.finalized.finalizedAt = e.environment.GetElapsed()
 	return executed
 }

@@ -29,8 +29,8 @@ type FinalizedLedger struct {
 	speculated *ExecutedBlock
 	// certificate is the latest certified checkpoint that the ledger has reached.
 	certificate *pb.QuorumCertificate
-	// finalizationTimes holds those of the last blocks, newest first.
-	finalizationTimes [blocksPerStorage]time.Duration
+	// finalizedAt is the time at which the last block was finalized.
+	finalizedAt time.Duration
 
 	governance atomic.Pointer[governance.State]
 	timeMs     atomic.Int64
@@ -93,15 +93,7 @@ func (f *FinalizedLedger) IsAvailable(proposalID signing.Digest) bool {
 
 // GetStallDuration returns the time since the replica last finalized a block.
 func (f *FinalizedLedger) GetStallDuration() time.Duration {
-	return f.environment.GetElapsed() - f.finalizationTimes[0]
-}
-
-// blocksPerStorage counts the blocks from a submission until its storage is final, if no evidence is late.
-const blocksPerStorage = 5
-
-// GetOrderingTime returns the time for which rounds alone can have kept a submission waiting for its storage.
-func (f *FinalizedLedger) GetOrderingTime() time.Duration {
-	return f.environment.GetElapsed() - f.finalizationTimes[blocksPerStorage-1]
+	return f.environment.GetElapsed() - f.finalizedAt
 }
 
 // IsCutOff reports whether the replica has finalized no block for the responsive window. It then sends and forwards

@@ -39,7 +39,7 @@ type PanelChooser interface {
 
 // Voter describes this validator's backlog of judgments.
 type Voter interface {
-	// CountFreeSlots returns the number of further cases that the judge would start soon.
+	// CountFreeSlots returns the number of further proposals for which the judge, the memory and the spool have room.
 	CountFreeSlots() int
 	GetJudgeTime() time.Duration
 	TakeMissingEvidence() load.MissingEvidence
@@ -63,8 +63,6 @@ type Config struct {
 	GetUnusablePeers func() validatorset.Set
 	// GetRoundTrip, if not nil, returns the network's round-trip time to a peer, or 0.
 	GetRoundTrip func(peer int) time.Duration
-	// GetFreeMemoryBytes, if not nil, returns what remains of the memory budget.
-	GetFreeMemoryBytes func() int64
 	// MemoryBytes is the memory budget, or 0. CoreCount is the number of cores, or 0 if it is unknown.
 	MemoryBytes int64
 	CoreCount   int

@@ -9,9 +9,6 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// minProposalBytes is the memory that a further pending proposal is assumed to take at least.
-const minProposalBytes = 48 << 10
-
 // TakeCredit returns the credit for this validator's next ballot, or nil.
 func (in *Ingress) TakeCredit() *pb.Credit {
 	return in.monitor.credits.TakeUnsent(in.config.GetElapsed())
@@ -19,12 +16,8 @@ func (in *Ingress) TakeCredit() *pb.Credit {
 
 // computeCredit returns max_pending of pb.Credit. It assumes that this validator judges every further proposal.
 func (m *loadMonitor) computeCredit(interval time.Duration) uint32 {
-	pendingCount := int64(len(m.pending.attempts))
-	freeCount := int64(min(m.config.Voter.CountFreeSlots(), m.backlog.CountFreeSlots(m.config.Voter.TakeMissingEvidence(), interval)))
-	if m.config.GetFreeMemoryBytes != nil {
-		freeCount = min(freeCount, m.config.GetFreeMemoryBytes()/max(m.pending.bundleBytes/(pendingCount+1), minProposalBytes))
-	}
-	return uint32(min(max(pendingCount+freeCount, 0), math.MaxInt32))
+	freeCount := min(m.config.Voter.CountFreeSlots(), m.backlog.CountFreeSlots(m.config.Voter.TakeMissingEvidence(), interval))
+	return uint32(min(max(len(m.pending.attempts)+freeCount, 0), math.MaxInt32))
 }
 
 // evaluateCredits returns the number of pending proposals up to which validators with capacity can commit in every domain.

@@ -196,7 +196,8 @@ func (m *loadMonitor) buildConditions(sample load.Sample) load.Conditions {
 		Transfers: load.TransferLimits{
 			TargetDelay: load.GetTargetTransferDelay(parameters.GetEvidenceTimeoutMs()), IngressCount: len(m.largeAttemptTimes),
 		},
-		IngressCount: len(m.credits.ListStorageDelays()), RoundTrip: m.roundTrip, JudgeTime: sample.JudgeTime,
+		IngressCount: len(m.credits.ListStorageDelays()),
+		RoundTrip:    m.roundTrip, StallTime: m.config.Finalized.GetStallDuration(), JudgeTime: sample.JudgeTime,
 		StoragePause: m.storagePause, DecisionPause: m.decisionPause,
 		StorageDelay:        m.credits.GetConfirmedStorageDelay(m.config.Log.ByzantineCount),
 		IsUnavailable:       m.config.CheckReadiness() != nil && m.config.Finalized.GetCheckpoint().GetLogSize() > 0,

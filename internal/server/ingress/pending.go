@@ -27,7 +27,6 @@ type pendingAttempt struct {
 // pendingAttempts holds the cluster's available attempts. No faulty ingress can add one without a client's signature and evidence.
 type pendingAttempts struct {
 	attempts    map[signing.Digest]pendingAttempt
-	bundleBytes int64
 	diskBacklog load.DiskBacklog
 	// unsizedIDs lists the attempts whose uncompressed size updateSizes has yet to read.
 	unsizedIDs []signing.Digest
@@ -51,7 +50,6 @@ func (p *pendingAttempts) removeAttempt(id signing.Digest) (removed pendingAttem
 }
 
 func (p *pendingAttempts) countAttempt(attempt pendingAttempt, count int) {
-	p.bundleBytes += int64(count) * attempt.bundleBytes
 	p.diskBacklog.AddBytes(attempt.domain, attempt.client, int64(count)*attempt.diskBytes)
 	p.changes = append(p.changes, load.PendingChange{
 		Client: attempt.client, BundleBytes: attempt.bundleBytes, IsOwn: attempt.isOwn, Count: count,

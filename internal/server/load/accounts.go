@@ -209,6 +209,5 @@ func (c *Controller) decayUsage(isOverloaded bool) {
 		c.addUsage(client, usage{recentCount: -(client.recentCount + 1) / 2, refusalCount: -(client.refusalCount + 1) / 2})
 		return client.usage == usage{}
 	})
-	// Most of the load from before the overload continues unchanged, so others have caused it.
-	c.window.hasSteadyClients = steadySum > usualSum/2
+	c.hasSteadyClients = steadySum > usualSum/2
 }

@@ -21,8 +21,8 @@ type clusterModel struct {
 	capacity                        int
 	baseDelay, judgeTime, roundTrip time.Duration
 	// Nothing progresses before stalledUntil.
-	stalledUntil, busyUntil time.Duration
-	maxPending              int
+	stalledUntil, busyUntil, lastBlockAt time.Duration
+	maxPending                           int
 
 	events                      modelEvents
 	changes                     []PendingChange
@@ -160,6 +160,7 @@ func (m *clusterModel) run(duration time.Duration, loads ...modelLoad) map[strin
 }
 
 func (m *clusterModel) finalizeBlock() {
+	m.lastBlockAt = m.now
 	for len(m.events) > 0 && m.events[0].at <= m.now {
 		heap.Pop(&m.events).(modelEvent).run()
 	}
@@ -179,7 +180,7 @@ func (m *clusterModel) finalizeBlock() {
 func (m *clusterModel) updateControllers() {
 	conditions := Conditions{
 		MaxPending: m.maxPending, IngressCount: len(m.controllers), JudgeTime: min(m.judgeTime, m.now/2), RoundTrip: m.roundTrip,
-		StoragePause: m.storagePause, DecisionPause: m.decisionPause,
+		StallTime: m.now - m.lastBlockAt, StoragePause: m.storagePause, DecisionPause: m.decisionPause,
 		IsClusterOverloaded: slices.ContainsFunc(m.statuses, func(status Status) bool { return status.IsOverloaded }),
 	}
 	for index, controller := range m.controllers {

@@ -60,6 +60,8 @@ type Conditions struct {
 	IngressCount int
 	// RoundTrip is the network's round-trip time to the farthest member of the nearest quorum, or 0.
 	RoundTrip time.Duration
+	// StallTime is the time since the last block.
+	StallTime time.Duration
 	// JudgeTime is the duration of a call of the slowest judges.
 	JudgeTime time.Duration
 	// These are the times for which the cluster has finalized blocks without storing a proposal, and without deciding one.
@@ -115,6 +117,8 @@ type Controller struct {
 	groups         []*group
 	groupsByClient map[string]*group
 	total          usage
+	// hasSteadyClients means that most of the load from before an overload continues unchanged, so others have caused it.
+	hasSteadyClients bool
 
 	// These are oldest first.
 	waiting, started []*Permit
@@ -122,6 +126,8 @@ type Controller struct {
 	maxWaitingCount int
 	// overloadTime is what remains of stateTimeout since the queue was last too long.
 	overloadTime time.Duration
+	// recoveryTime is what remains of recoveryTimeout.
+	recoveryTime time.Duration
 
 	// hasSlowJudges means that the judges' time would hide the cluster's queues in the time until a decision.
 	hasSlowJudges bool
@@ -164,11 +170,7 @@ func (c *Controller) Update(conditions Conditions) Status {
 
 	longestWait := c.expireWaiting(now)
 	hasQueue := longestWait > interval/2
-	// A window that still doubles may yet catch up.
-	isStanding := longestWait >= overloadWaitTime && c.window.showsQueue() || longestWait >= maxBurstWaitTime/2
-	if c.overloadTime -= interval; conditions.IsUnavailable || isStanding || hasQueue && c.overloadTime+interval > 0 {
-		c.overloadTime = stateTimeout
-	}
+	c.updateOverload(longestWait, interval)
 	longestUnstored := c.storage.update(c.started, now, interval)
 	// Full CPUs lengthen the judges' calls too, but no more than the storage.
 	c.hasSlowJudges = conditions.JudgeTime > max(maxQuickJudgeTime, 2*max(c.storage.delay, longestUnstored))
@@ -181,6 +183,10 @@ func (c *Controller) Update(conditions Conditions) Status {
 	}
 	sample.oldestAge = c.expireStarted(now)
 	sample.load, sample.pauseTime = c.load, min(sample.pauseTime, sample.oldestAge)
+	if !c.isOverloaded() && (conditions.IsUnavailable || min(conditions.StallTime, sample.oldestAge) >= minStallTime) {
+		c.recoveryTime = recoveryTimeout
+	}
+	c.window.hasSteadyClients = c.hasSteadyClients && c.recoveryTime <= 0
 	c.window.update(sample)
 
 	switch {

@@ -13,11 +13,30 @@ const (
 	// An overload begins when a permit has waited for overloadWaitTime.
 	// The queue then holds what the ingress stores in overloadQueueTime.
 	overloadWaitTime, overloadQueueTime, minWaitingCount = time.Second, 250 * time.Millisecond, 4
+	// For recoveryTimeout after an outage or a stall of minStallTime, the queue keeps the clients' backlog.
+	// If it were refused, the cluster would idle while they back off.
+	minStallTime, recoveryTimeout = 500 * time.Millisecond, 8 * time.Second
 	// Scores are similar up to the ratio similarScoreFactor. From lowScoreFactor on, the lower one passes a full window.
 	similarScoreFactor, lowScoreFactor = 1.25, 4
 )
 
 func (c *Controller) isOverloaded() bool { return c.overloadTime > 0 }
+
+// updateOverload takes the result of expireWaiting.
+func (c *Controller) updateOverload(longestWait, interval time.Duration) {
+	maxWait := maxBurstWaitTime / 2 // A window that still doubles may yet catch up.
+	switch c.recoveryTime -= interval; {
+	case c.isOverloaded():
+		maxWait = interval / 2
+	case c.recoveryTime > 0:
+		maxWait = maxBurstWaitTime
+	case c.window.showsQueue():
+		maxWait = overloadWaitTime
+	}
+	if c.overloadTime -= interval; longestWait > maxWait {
+		c.overloadTime = stateTimeout
+	}
+}
 
 // checkQueue counts only the waiting permits of clients whose rank is similar or better, because a permit passes all others.
 func (c *Controller) checkQueue(client string, maxCount int) error {
@@ -41,7 +60,9 @@ func (c *Controller) checkQueue(client string, maxCount int) error {
 	if aheadCount < maxCount {
 		return nil
 	}
-	c.overloadTime = stateTimeout
+	if maxCount > 0 { // A stall is no overload.
+		c.overloadTime = stateTimeout
+	}
 	return &OverloadError{RetryAfter: minRetryDelay, Cause: fmt.Sprintf(
 		"%d submissions may wait for the cluster; %d are ahead of client %q", c.maxWaitingCount, aheadCount, client)}
 }

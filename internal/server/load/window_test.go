@@ -123,6 +123,15 @@ func TestStallDuringAnOverloadLeavesNoLongerQueue(t *testing.T) {
 	requireGoodput(t, m.run(5*time.Second, flood)["flood"], 5*760, 2*time.Second)
 }
 
+func TestBacklogOfAStallDrainsWithoutRefusals(t *testing.T) {
+	t.Parallel()
+	m := newSmallModel(200 * time.Millisecond)
+	m.run(5*time.Second, smallPeakLoad)
+	m.stalledUntil = m.now + 2*time.Second
+	requireNoRefusal(t, m.run(6*time.Second, smallPeakLoad)["peak"], 4*time.Second)
+	requireGoodput(t, m.run(2*time.Second, smallPeakLoad)["peak"], 700, time.Second)
+}
+
 // The delay rises without any pause, so at first it looks like a queue.
 func TestWindowRecoversFromADelayThatItCannotRemove(t *testing.T) {
 	t.Parallel()

@@ -96,7 +96,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 	ingressConfig := ingress.Config{
 		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Keys: keys, Evidence: r.evidence,
 		Archive: r.archive, Outbox: r.outbox, Panels: r.panels, Voter: r.voter, IsRestart: r.config.Recovered.Safety != nil, CheckReadiness: r.checkReadiness,
-		GetUnusablePeers: r.prober.getReport, GetRoundTrip: r.config.GetRoundTrip, GetFreeMemoryBytes: r.config.GetFreeMemoryBytes, BlockSpace: load.NewBlockSpaceQuota(),
+		GetUnusablePeers: r.prober.getReport, GetRoundTrip: r.config.GetRoundTrip, BlockSpace: load.NewBlockSpaceQuota(),
 		MemoryBytes: r.config.MemoryBytes, CoreCount: r.config.CoreCount,
 		DroppedRequests: r.config.DroppedRequests, CheckSingleHistory: r.checkSingleHistory,
 	}
