@@ -11,7 +11,7 @@ const (
 	// An account that is served at most usualHeadroom times its usual count has the fraction usualDiscount taken off its score.
 	usualHeadroom, usualDiscount = 1.5, 0.875
 	// In each second of an overload, the usual usage is multiplied by usualDecay.
-	usualDecay = 0.97
+	usualDecay = 0.98
 )
 
 // usage is what one client, one group or all clients hold.

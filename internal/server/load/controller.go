@@ -126,6 +126,8 @@ type Controller struct {
 	maxWaitingCount int
 	// overloadTime is what remains of stateTimeout since the queue was last too long.
 	overloadTime time.Duration
+	// refusedScore is the mean score of the recent refusals for a full queue.
+	refusedScore float64
 	// recoveryTime is what remains of recoveryTimeout.
 	recoveryTime time.Duration
 

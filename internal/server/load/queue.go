@@ -36,6 +36,9 @@ func (c *Controller) updateOverload(longestWait, interval time.Duration) {
 	if c.overloadTime -= interval; longestWait > maxWait {
 		c.overloadTime = stateTimeout
 	}
+	if !c.isOverloaded() {
+		c.refusedScore = 0
+	}
 }
 
 // checkQueue counts only the waiting permits of clients whose rank is similar or better, because a permit passes all others.
@@ -45,6 +48,10 @@ func (c *Controller) checkQueue(client string, maxCount int) error {
 	}
 	own, aheadCount := c.getAccount(client), 0
 	last := own.computeRank()
+	// The clients that sent as much before the overload wait only for each other, and briefly. New ones could be any number.
+	if lowScoreFactor*last.groupScore < c.refusedScore && 2*own.usualCount > float64(own.countServed()) {
+		maxCount = min(lowScoreFactor*maxCount, max(maxCount, maxBurstWaitingCount))
+	}
 	last.clientScore = similarScoreFactor * last.clientScore
 	lastGroup := last
 	lastGroup.groupScore = similarScoreFactor * last.groupScore
@@ -60,6 +67,7 @@ func (c *Controller) checkQueue(client string, maxCount int) error {
 	if aheadCount < maxCount {
 		return nil
 	}
+	c.refusedScore += (own.computeRank().groupScore - c.refusedScore) / 8
 	if maxCount > 0 { // A stall is no overload.
 		c.overloadTime = stateTimeout
 	}
@@ -157,7 +165,7 @@ func (c candidate) selectBetter(other candidate) candidate {
 }
 
 // computeWorstStartingRank returns the rank that a permit must precede to start. A full window still starts those that
-// are far ahead of the others that wait, so that they do not wait at all. That ends as the window is exceeded.
+// are far ahead of the others that wait or are refused, so that they do not wait at all. That ends as the window is exceeded.
 func (c *Controller) computeWorstStartingRank() rank {
 	excess := float64(c.load) - c.window.size
 	if excess < 0 {
@@ -182,5 +190,6 @@ func (c *Controller) computeWorstStartingRank() rank {
 		sum += permit.account.computeRank().groupScore
 	}
 	stepCount := int(excess / max(c.window.minSize/2, 1))
-	return rank{priority: lowestPriority, groupScore: math.Ldexp(sum/float64(len(c.waiting))/lowScoreFactor, -stepCount)}
+	backlogScore := max(sum/float64(len(c.waiting)), c.refusedScore)
+	return rank{priority: lowestPriority, groupScore: math.Ldexp(backlogScore/lowScoreFactor, -stepCount)}
 }
