@@ -36,7 +36,7 @@ func TestOverloadedJudgesCauseNoEscalation(t *testing.T) {
 }
 
 func TestMemoryBudgetBoundsThePendingProposals(t *testing.T) {
-	const proposalBytes, maxPendingCount = 48 << 10, 20
+	const proposalBytes, maxPendingCount = 10 << 10, 20 // The bundle is in the spool.
 	runScenario(t, func(s *simulation) {
 		countPending := func() (count int) {
 			for _, r := range s.requests {

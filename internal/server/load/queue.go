@@ -30,7 +30,7 @@ func (c *Controller) updateOverload(longestWait, interval time.Duration) {
 		maxWait = interval / 2
 	case c.recoveryTime > 0:
 		maxWait = maxBurstWaitTime
-	case c.window.showsQueue():
+	case c.window.showsQueue() || !c.window.isLimiting(): // With an open window, the permits wait for cores.
 		maxWait = overloadWaitTime
 	}
 	if c.overloadTime -= interval; longestWait > maxWait {
