@@ -48,7 +48,7 @@ Three validators had loops that were 85% to 94% busy, among them the leader, and
 Their late votes widened roughly 15% of the proposals, as estimated from the other validators' pulls.
 
 At most 24 evidence jobs could run, and a job counted until the loop had taken its result. A loop that is away for 30 ms thus allows 800 jobs/s, whatever the workers do. Each pulled shard takes a job too, so a backlog grew by itself.
-The limit is now 256, with 24 for one sender, and a full queue postpones pulls. This cause follows from the code and those counters. No local run reproduces it.
+The limit is now four for each validator, with 24 for one sender, and a full queue postpones pulls. This cause follows from the code and those counters. No local run reproduces it.
 
 ## Wrong guesses
 

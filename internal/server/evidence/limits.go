@@ -67,8 +67,8 @@ const (
 	// maxJobCost is the number of bytes from which no further push joins a job.
 	maxJobCost = 1 << 20
 	// A job counts as running until the loop has taken its result. So the limit must cover the jobs that arrive
-	// while a slow loop executes a block, or the workers idle beside a growing queue.
-	maxRunningComputeJobs = 256
+	// while a slow loop executes a block, or the workers idle beside a growing queue. Their number grows with the senders.
+	runningJobsPerValidator = 4
 	// maxRunningAccountJobs bounds the jobs by which one account can delay another.
 	maxRunningAccountJobs = 24
 	maxRunningDiskJobs    = 8
@@ -116,6 +116,10 @@ const (
 	minFetchBackoff = 100 * time.Millisecond
 	maxFetchBackoff = 2 * time.Second
 )
+
+func getMaxRunningComputeJobs(validatorCount int) int {
+	return max(runningJobsPerValidator*validatorCount, maxRunningAccountJobs)
+}
 
 func estimateTransferTime(size uint64) time.Duration {
 	return time.Duration(size) * time.Second / assumedBytesPerSecond

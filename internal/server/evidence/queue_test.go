@@ -17,8 +17,8 @@ func (l *blockedLoop) RunJob(runloop.Pool, func(), func()) { l.startedCount++ }
 func TestBlockedLoopLeavesTheWorkersTheJobsOfManyAccounts(t *testing.T) {
 	t.Parallel()
 	const faultyCount, accountCount = 5, 32
-	loop := &blockedLoop{}
-	queue := newJobQueue(loop, runloop.PoolEvidence, maxRunningComputeJobs, accountCount)
+	loop, maxRunningCount := &blockedLoop{}, getMaxRunningComputeJobs(64)
+	queue := newJobQueue(loop, runloop.PoolEvidence, maxRunningCount, accountCount)
 	submitJobs := func(firstAccount, endAccount, count int) {
 		for index := range count * (endAccount - firstAccount) {
 			queue.submitJob(firstAccount+index%(endAccount-firstAccount), &job{})
@@ -31,7 +31,7 @@ func TestBlockedLoopLeavesTheWorkersTheJobsOfManyAccounts(t *testing.T) {
 	if submitJobs(faultyCount, accountCount, 4); len(queue.waiting) != faultyCount {
 		t.Fatalf("%d accounts wait, expected only the %d flooding ones", len(queue.waiting), faultyCount)
 	}
-	if submitJobs(faultyCount, accountCount, 4); loop.startedCount != maxRunningComputeJobs || !queue.hasBacklog(faultyCount) {
-		t.Fatalf("%d jobs have started, expected %d and a backlog", loop.startedCount, maxRunningComputeJobs)
+	if submitJobs(faultyCount, accountCount, 4); loop.startedCount != maxRunningCount || !queue.hasBacklog(faultyCount) {
+		t.Fatalf("%d jobs have started, expected %d and a backlog", loop.startedCount, maxRunningCount)
 	}
 }

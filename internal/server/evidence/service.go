@@ -163,7 +163,7 @@ func NewService(config Config) *Service {
 		memory:          newMemory(uint64(cmp.Or(config.MemoryBytes, defaultMemoryBytes)), parameters.GetMaxBundleBytes(), accountCount),
 
 		activeVerificationCounts: make([]int, accountCount),
-		computeJobs:              newJobQueue(config.Scheduler, runloop.PoolEvidence, maxRunningComputeJobs, accountCount),
+		computeJobs:              newJobQueue(config.Scheduler, runloop.PoolEvidence, getMaxRunningComputeJobs(peerCount), accountCount),
 		diskJobs:                 newJobQueue(config.Scheduler, runloop.PoolDisk, maxRunningDiskJobs, accountCount),
 		fetches:                  limiter{maxActiveCount: maxActiveFetches},
 		speculativeFetches:       limiter{maxActiveCount: maxActiveFetches},
