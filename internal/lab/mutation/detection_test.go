@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"flag"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -40,19 +39,15 @@ func writeOverlay(t *testing.T, patches []patch) string {
 // TestMutantsAreDetected requires a failure of the named test with the expected message,
 // so a mutant that does not compile or that fails for another reason does not count.
 func TestMutantsAreDetected(t *testing.T) {
+	cache := newBuildCache(t)
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			arguments := []string{
-				"test", "-vet=off", "-toolexec", *lowPriorityCommand, "-overlay", writeOverlay(t, m.patches),
-				"-run", "^" + m.testName + "$",
-			}
+			arguments := []string{"-vet=off", "-overlay", writeOverlay(t, m.patches), "-run", "^" + m.testName + "$"}
 			if m.testPackage == simPackage {
 				arguments = append(arguments, "-exec", *lowPriorityCommand)
 			}
-			command := exec.CommandContext(t.Context(), "go", append(arguments, m.testPackage)...)
-			command.Dir = moduleDirectory
-			output, err := command.CombinedOutput()
+			output, err := cache.clone(t).buildCommand(t, "test", append(arguments, m.testPackage)).CombinedOutput()
 			if _, report, hasFailed := strings.Cut(string(output), "--- FAIL: "+m.testName); hasFailed {
 				for line := range strings.Lines(report) {
 					if strings.Contains(line, "_test.go:") && regexp.MustCompile(m.expectedMessage).MatchString(line) {
