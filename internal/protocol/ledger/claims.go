@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
@@ -20,6 +21,9 @@ var (
 	// ErrDuplicateClaim means that the log already has an entry for the request ID. The caller looks it up.
 	ErrDuplicateClaim = errors.New("claim is already answered")
 )
+
+// A block's claims are verified by up to maxClaimChunks goroutines. A smaller batch of signatures costs more for each.
+const minClaimChunk, maxClaimChunks = 32, 3
 
 // InspectedClaim is a signed claim after the checks that need no state of the ledger.
 type InspectedClaim struct {
@@ -90,7 +94,16 @@ func (b *Batch) inspectClaims(log *genesis.Log) []InspectedClaim {
 			}
 		}
 	}
-	inspected := InspectClaims(log, encodedClaims...)
+	inspected, chunkSize := make([]InspectedClaim, len(encodedClaims)), max(minClaimChunk, len(encodedClaims)/maxClaimChunks+1)
+	inspectChunk := func(start int) {
+		copy(inspected[start:], InspectClaims(log, encodedClaims[start:min(start+chunkSize, len(inspected))]...))
+	}
+	var group sync.WaitGroup
+	for start := chunkSize; start < len(inspected); start += chunkSize {
+		group.Go(func() { inspectChunk(start) })
+	}
+	inspectChunk(0)
+	group.Wait()
 	for index, source := range sources {
 		inspected[index].Ingress, inspected[index].ballotTimeMs = int(source.GetValidator()), source.GetTimestampMs()
 	}
