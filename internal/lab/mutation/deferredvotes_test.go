@@ -33,7 +33,7 @@ func init() {
 			"TestReplayedBallotAnnouncesNothing", "expected one batch with",
 		},
 		{
-			"an expired batch makes no vote count", directory + "deferredvotes.go", "if isDurable {", "if true {",
+			"an expired batch makes no vote count", directory + "deferredvotes.go", "case !isDurable:", "case false:",
 			"TestVoteOfAnIgnoredOrExpiredBatchWaitsForItsRepetition", "IsVoteDeferred is false",
 		},
 		{

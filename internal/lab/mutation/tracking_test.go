@@ -10,8 +10,5 @@ func init() {
 		buildClaimMutant("no untracked commit is pruned", "authorizations.go",
 			"getEndIndex(), l.getTrackedEndIndex())", "getEndIndex(), l.frontier.End())",
 			"TestCommitSurvivesTheExpiryOfItsPageInItsOwnBlock", "floor index"),
-		buildClaimMutant("an ignored batch discards the staged tables", "statements.go",
-			"if len(l.result.Rationales.Ignored) > 0 {", "if false {",
-			"TestIgnoredBatchBesideAnAdmittedOneAttachesNoVote", "AwaitsRationales is true"),
 	)
 }

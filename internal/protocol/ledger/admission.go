@@ -286,7 +286,6 @@ func (l *Ledger) findReplacedAttempt(p *proposal, signed *pb.SignedProposal, ing
 func (l *Ledger) createProposal(candidate *candidate, ordered *BatchAttempt, position ballot.Position) *proposal {
 	p := l.spareProposals.takeValue()
 	p.identity, p.signed, p.encodedSigned = candidate.identity, ordered.Attempt.GetSignedProposal(), ordered.encoded.SignedProposal
-	p.votes = l.spareTables.takeValue()
 	p.configuration, p.domain, p.firstPosition = l.current, l.current.findDomain(candidate.domain), position
 	p.variantKeys, p.isCanary = candidate.variantKeys, candidate.isCanary
 	if p.bypassReason = l.findBypassReason(p.domain); p.needsVotes() && !p.isObservation() &&

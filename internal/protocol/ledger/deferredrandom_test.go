@@ -97,7 +97,7 @@ func (r *randomBatches) checkBlock(payload []byte, result *Result) {
 	clear(r.rejecters)
 	for attempt := range r.ledger.ListAttempts() {
 		r.rejecters[attempt.ProposalID] = attempt.proposal.votes.getOrderedRejecters()
-		r.checkValidVoters(attempt.proposal.votes)
+		r.checkValidVoters(&attempt.proposal.votes)
 		for _, attached := range attempt.proposal.votes.deferred.attachments {
 			pendingAuthors := r.ledger.findRationaleBlock(attached.height).getAuthors(attached.ordinal)
 			allowed := pendingAuthors.Intersect(attempt.proposal.votes.deferred.getVoters())

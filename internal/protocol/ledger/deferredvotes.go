@@ -190,7 +190,11 @@ func (d *deferredVotes) hasAttachment(height uint64) bool {
 func (l *Ledger) releaseVotes(block *rationaleBlock, ordinal uint16, authors validatorset.Set, isDurable bool) {
 	kept := block.proposals[:0]
 	for proposals := range slices.Chunk(block.proposals, preloadCount) {
-		l.statements.preloadVerdicts(proposals)
+		var sum uint64
+		for _, p := range proposals {
+			sum += p.votes.preloadVerdicts()
+		}
+		l.statements.preloadedSum = sum
 		for _, p := range proposals {
 			l.releaseVotesOn(p, attachment{block.height, ordinal, authors}, isDurable)
 			if p.votes.deferred.hasAttachment(block.height) {
@@ -204,32 +208,20 @@ func (l *Ledger) releaseVotes(block *rationaleBlock, ordinal uint16, authors val
 
 func (l *Ledger) releaseVotesOn(p *proposal, released attachment, isDurable bool) {
 	d := &p.votes.deferred
-	if isDurable {
-		if voters := d.findAttached(released); !voters.IsEmpty() && p.votes.countDeferred(voters) {
+	index := slices.IndexFunc(d.attachments, func(a attachment) bool {
+		return a.height == released.height && a.ordinal == released.ordinal
+	})
+	switch {
+	case index < 0:
+	case !isDurable:
+		d.attachments[index].voters = d.attachments[index].voters.Subtract(released.voters)
+		d.detachVotes(validatorset.Set{})
+	default:
+		voters := d.attachments[index].voters.Intersect(released.voters)
+		if !voters.IsEmpty() && p.votes.countDeferred(voters) {
 			l.markChanged(p)
 		}
-	} else if attached := d.findAttachment(released); attached != nil {
-		attached.voters = attached.voters.Subtract(released.voters)
-		d.detachVotes(validatorset.Set{})
 	}
-}
-
-// findAttachment returns the one with the height and the ordinal of other, or nil.
-func (d *deferredVotes) findAttachment(other attachment) *attachment {
-	for index := range d.attachments {
-		if attached := &d.attachments[index]; attached.height == other.height && attached.ordinal == other.ordinal {
-			return attached
-		}
-	}
-	return nil
-}
-
-// findAttached returns those of batches.voters whose votes wait for their batches of that height and ordinal.
-func (d *deferredVotes) findAttached(batches attachment) validatorset.Set {
-	if attached := d.findAttachment(batches); attached != nil {
-		return attached.voters.Intersect(batches.voters)
-	}
-	return validatorset.Set{}
 }
 
 // restoreDeferredVotes must follow restoreRationaleBlocks.

@@ -124,7 +124,6 @@ type ledgerState struct {
 	// previousState is the result of prepareSnapshot.
 	previousState     *encodedState
 	spareProposals    spareValues[proposal]
-	spareTables       spareValues[voteTable]
 	spareEntries      spareValues[decisionMessages]
 	spareBundles      spareValues[bundleMessages]
 	spareBatches      spareValues[PendingRationales]

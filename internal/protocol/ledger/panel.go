@@ -75,7 +75,7 @@ func (l *Ledger) GetWaivedLineage(source *genesis.Domain) string {
 // updateStage widens an undecided proposal if the validators that are asked can no longer decide it, or are late.
 // It returns how many further endorsements would give it nothing to do.
 func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount int) {
-	rule, votes, rejecters := p.domain.Rule, p.votes, p.votes.getOrderedRejecters()
+	rule, votes, rejecters := p.domain.Rule, &p.votes, p.votes.getOrderedRejecters()
 	voters := votes.getVoters().Union(rejecters)
 	valid := policy.Tally{Endorsers: tally.Endorsers, Rejecters: rejecters, WaivedLineage: tally.WaivedLineage}
 	expected := valid

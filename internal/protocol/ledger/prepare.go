@@ -34,12 +34,21 @@ func (l *Ledger) Prepare(height uint64, batch *Batch) {
 	l.applyUntracked()
 	l.prepareSnapshot()
 	l.transposeStatements(batch)
-	l.stageTables(height)
+	l.statements.stageTables()
 	l.verifyRivals(batch)
 	l.prepareClaims(batch)
-	// With slow judges, no vote tells whether it decides, and the last block gives the estimate.
-	l.reserveResult(batch, min(max(l.statements.decisionCount, l.lastDecisionCount*3/2), maxSpareEntries))
+	l.reserveResult(batch, min(l.estimateDecisions(), maxSpareEntries))
 	l.preparedBatch = batch
+}
+
+// estimateDecisions counts the proposals whose deferred votes the block may count, if they have had many at once.
+// With slow judges, those are thousands, and the last block's decisions are the better estimate.
+func (l *Ledger) estimateDecisions() int {
+	count := l.lastDecisionCount * 3 / 2
+	for _, acknowledged := range l.statements.batchHolders {
+		count += acknowledged.block.stagedCount
+	}
+	return count
 }
 
 func sumCacheLines(data []byte) (sum uint64) {
@@ -56,7 +65,6 @@ func (l *Ledger) reserveResult(batch *Batch, decisionCount int) {
 		durableCount += len(acknowledged.holders)
 	}
 	l.spareProposals.reserveValues(len(batch.Attempts))
-	l.spareTables.reserveValues(len(batch.Attempts))
 	l.spareEntries.reserveValues(decisionCount)
 	l.spareBundles.reserveValues(durableCount)
 	l.spareBatches.reserveValues(len(batch.Rationales))

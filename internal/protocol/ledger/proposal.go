@@ -87,7 +87,7 @@ func identifyProposal(source *pb.Proposal, encodedProposal, encodedChange []byte
 // A forged attempt or the end of the epoch can remove a proposal without an entry. A retry replaces one that is not available
 // if it has expired or its configuration is no longer in force.
 type proposal struct {
-	// The fields up to stage are those that each vote reads.
+	// The fields up to votes are those that each vote reads.
 	isChanged, isCanary bool
 	// isBeyondAttemptLimit is set if the votes can only refuse the proposal. With a bypassReason, they are those of an objection check.
 	isBeyondAttemptLimit bool
@@ -97,12 +97,11 @@ type proposal struct {
 	abortReason pb.EscalationReason
 	// votedOnNumber is one more than the index in blockStatements.votedOn, or 0.
 	votedOnNumber uint32
-	// votes is never nil. Execute can replace it with a copy; see staging.go.
-	votes *voteTable
 	// domain is nil if the change matches no single domain.
 	domain        *domain
 	firstPosition ballot.Position
 	stage
+	votes voteTable
 
 	// available is the attempt that became available first, at availableAtMs by the domain's vote clock.
 	// Widening resets that time.

@@ -74,6 +74,8 @@ type rationaleBlock struct {
 	authors []validatorset.Set
 	// proposals holds each proposal with an attachment at height once, and some that no longer have one.
 	proposals []*proposal
+	// stagedCount is the number of staged tables of its block. It affects no result.
+	stagedCount int
 }
 
 // blockHolders holds what the ballots of one block acknowledge of the batches of an earlier one.
@@ -81,8 +83,6 @@ type blockHolders struct {
 	block *rationaleBlock
 	// holders is parallel to block.batches.
 	holders []batchHolders
-	// remaining is block.proposals after the staged releases.
-	remaining []*proposal
 }
 
 type batchHolders struct{ storedBy, checkedBy validatorset.Set }
@@ -180,7 +180,7 @@ func (l *Ledger) admitRationales(batch *Batch, stepMs int64) {
 	}
 	block := &rationaleBlock{
 		height: l.header.GetHeight(), listDigest: batch.RationalesDigest, admittedAtMs: l.evidenceMs,
-		batches: make([]*PendingRationales, 0, len(batch.Rationales)),
+		stagedCount: len(l.statements.stagedTables), batches: make([]*PendingRationales, 0, len(batch.Rationales)),
 	}
 	activity := &l.result.Rationales
 	activity.Admitted = slices.Grow(activity.Admitted, len(batch.Rationales))
@@ -265,14 +265,9 @@ func (l *Ledger) settleRationales() {
 				pending.CheckedBy.AddAll(&acknowledged.holders[offset].checkedBy)
 			}
 		}
-		if l.statements.isStaged {
-			l.endBatches(acknowledged.block, true)
-			acknowledged.block.proposals = acknowledged.remaining
-		} else {
-			l.removeBatches(acknowledged.block, true)
-		}
+		l.removeBatches(acknowledged.block, true)
 	}
-	l.statements.batchHolders, l.statements.isStaged = nil, false
+	l.statements.batchHolders = nil
 	l.rationaleBlocks = slices.DeleteFunc(l.rationaleBlocks, func(block *rationaleBlock) bool {
 		if l.evidenceMs-block.admittedAtMs >= l.log.Parameters.GetEvidenceTimeoutMs() {
 			l.removeBatches(block, false)
@@ -283,18 +278,7 @@ func (l *Ledger) settleRationales() {
 
 // removeBatches ends the block's batches that have become durable, or without isDurable lets all expire.
 func (l *Ledger) removeBatches(block *rationaleBlock, isDurable bool) {
-	previousAuthors := slices.Clone(block.authors)
-	l.endBatches(block, isDurable)
-	for index, previous := range previousAuthors {
-		if removed := previous.Subtract(block.authors[index]); !removed.IsEmpty() {
-			l.releaseVotes(block, uint16(index+1), removed, isDurable)
-		}
-	}
-}
-
-// endBatches is removeBatches without the votes.
-func (l *Ledger) endBatches(block *rationaleBlock, isDurable bool) {
-	activity := &l.result.Rationales
+	previousAuthors, activity := slices.Clone(block.authors), &l.result.Rationales
 	for offset, pending := range block.batches {
 		if pending == nil || isDurable && !l.hasDurableEvidence(&pending.StoredBy, &pending.CheckedBy) {
 			continue
@@ -309,6 +293,11 @@ func (l *Ledger) endBatches(block *rationaleBlock, isDurable bool) {
 			l.untracked.bundles = append(l.untracked.bundles, durable)
 		} else {
 			activity.Expired = append(activity.Expired, pending.OrderedRationales)
+		}
+	}
+	for index, previous := range previousAuthors {
+		if removed := previous.Subtract(block.authors[index]); !removed.IsEmpty() {
+			l.releaseVotes(block, uint16(index+1), removed, isDurable)
 		}
 	}
 }

@@ -218,7 +218,6 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal,
 	}
 	source, matched := signed.GetProposal(), pinned.FindDomainByPolicy(message.GetPolicyDigest())
 	p := &proposal{
-		votes:    &voteTable{},
 		identity: identifyProposal(source, signing.Marshal(source), signing.Marshal(source.GetChange())),
 		signed:   signed, encodedSigned: signing.Marshal(signed), configuration: pinned,
 		domain: pinned.findDomain(matched), abortReason: message.GetAbortReason(),

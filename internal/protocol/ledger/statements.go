@@ -14,6 +14,8 @@ const (
 	// preloadCount proposals fit in the first-level cache.
 	// With slow judges, a block changes thousands by one vote each.
 	preloadCount = 32
+	// minStagedVotes on one proposal cost Execute more than the copy of a table.
+	minStagedVotes = 4
 )
 
 // blockStatements holds the statements of one block. Their columns write nothing that a reader of the ledger sees,
@@ -21,13 +23,11 @@ const (
 type blockStatements struct {
 	statementColumns
 
-	votedOn      []proposalVotes
-	voteIndexes  []uint32
+	votedOn     []proposalVotes
+	voteIndexes []uint32
+	// stagedTables holds the tables that proposalVotes.staged points to.
+	stagedTables []voteTable
 	batchHolders []blockHolders
-	// isStaged is set if each element of votedOn has a staged table. decisionCount estimates how many of them decide.
-	isStaged      bool
-	decisionCount int
-	pool          tablePool
 
 	// The remaining fields are buffers.
 	acknowledged []*Attempt
@@ -39,14 +39,10 @@ type blockStatements struct {
 type proposalVotes struct {
 	proposal           *proposal
 	voteCount, voteEnd uint32
-	// staged is nil, or a copy of the proposal's table after the block's votes and releases.
+	// staged is nil, or a copy of the proposal's table that has those votes.
 	staged *voteTable
-	// replacedRows are those of the proposal, unless staged shares them.
-	replacedRows []byte
 	// The remaining fields are set by applyVotes.
 	isChanged, hasNewRows, hasNewDeferred, hasConfirmations bool
-	// isAttached is set if staged has an attachment to the block.
-	isAttached bool
 }
 
 func newBlockStatements() blockStatements {
@@ -56,7 +52,6 @@ func newBlockStatements() blockStatements {
 // transposeStatements replaces the columns with those of the batch's validly signed ballots.
 func (l *Ledger) transposeStatements(batch *Batch) {
 	s := &l.statements
-	s.discardStaged()
 	s.removeStatements()
 	for index := range batch.Ballots {
 		if record := &batch.Ballots[index]; record.IsValid {
@@ -70,7 +65,8 @@ func (l *Ledger) transposeStatements(batch *Batch) {
 
 func (s *blockStatements) removeStatements() {
 	clear(s.votedOn)
-	s.votedOn = s.votedOn[:0]
+	clear(s.stagedTables)
+	s.votedOn, s.stagedTables = s.votedOn[:0], s.stagedTables[:0]
 	s.removeBallots()
 }
 
@@ -99,6 +95,19 @@ func (s *blockStatements) groupVotes() {
 	s.sortVotes()
 }
 
+// stageTables follows transposeStatements in Prepare. It tallies each proposal with many votes on a copy of its table.
+func (s *blockStatements) stageTables() {
+	s.stagedTables = slices.Grow(s.stagedTables, min(len(s.votedOn), len(s.votes)/minStagedVotes))
+	for index := range s.votedOn {
+		if votes := &s.votedOn[index]; votes.voteCount >= minStagedVotes {
+			s.stagedTables = s.stagedTables[:len(s.stagedTables)+1]
+			votes.staged = &s.stagedTables[len(s.stagedTables)-1]
+			votes.staged.cloneFrom(&votes.proposal.votes)
+			s.applyVotes(votes, votes.staged)
+		}
+	}
+}
+
 // applyStatements follows transposeStatements.
 func (l *Ledger) applyStatements() {
 	s := &l.statements
@@ -108,14 +117,10 @@ func (l *Ledger) applyStatements() {
 		}
 	}
 	l.markAcknowledged(s.acknowledged)
-	if len(l.result.Rationales.Ignored) > 0 {
-		s.discardStaged()
-	}
-	block := l.findRationaleBlock(l.header.GetHeight())
 	for votedOn := range slices.Chunk(s.votedOn, preloadCount) {
 		s.preloadTables(votedOn)
 		for index := range votedOn {
-			l.tallyVotes(&votedOn[index], block)
+			l.tallyVotes(&votedOn[index])
 		}
 	}
 	for index := range s.votes { // A moving average depends on the order.
@@ -143,25 +148,13 @@ func (s *blockStatements) preloadAttempts(columns []statementColumn) {
 // preloadTables is preloadAttempts for tallyVotes.
 func (s *blockStatements) preloadTables(votedOn []proposalVotes) {
 	var sum uint64
-	for index := range votedOn {
-		sum += uint64(votedOn[index].proposal.votedOnNumber)
+	for _, votes := range votedOn {
+		sum += votes.proposal.votes.preloadVerdicts()
 	}
-	if !s.isStaged {
-		for index := range votedOn {
-			sum += votedOn[index].proposal.votes.preloadVerdicts()
+	for _, votes := range votedOn {
+		if votes.staged == nil {
+			sum += votes.proposal.votes.preloadRows()
 		}
-		for index := range votedOn {
-			sum += votedOn[index].proposal.votes.preloadRows()
-		}
-	}
-	s.preloadedSum = sum
-}
-
-// preloadVerdicts is preloadAttempts for the release of votes.
-func (s *blockStatements) preloadVerdicts(proposals []*proposal) {
-	var sum uint64
-	for _, p := range proposals {
-		sum += p.votes.preloadVerdicts()
 	}
 	s.preloadedSum = sum
 }
@@ -171,7 +164,7 @@ func (t *voteTable) preloadRows() uint64 { return sumCacheLines(t.rows) }
 // preloadVerdicts reads each cache line that counting a vote needs.
 func (t *voteTable) preloadVerdicts() uint64 {
 	return uint64(t.irrelevantCount) + t.endorsedBy[0] + uint64(len(t.abstentions)) + t.deferred.endorsedBy[0] +
-		uint64(len(t.deferred.abstentions)) + t.deferred.firstAttachment[0].voters[0] + t.repeatedBy[0]
+		uint64(len(t.deferred.abstentions)) + t.deferred.firstAttachment[0].voters[0]
 }
 
 // preloadVotes is preloadAttempts for one proposal's votes, which are spread over the block.
@@ -255,18 +248,12 @@ func (s *blockStatements) applyVotes(votes *proposalVotes, table *voteTable) {
 	votes.hasNewDeferred = !table.deferred.getFinalVoters().Subtract(previousDeferred).IsEmpty()
 }
 
-// tallyVotes takes the batches of rationales that the current block has admitted, or nil.
-func (l *Ledger) tallyVotes(votes *proposalVotes, block *rationaleBlock) {
+func (l *Ledger) tallyVotes(votes *proposalVotes) {
 	p := votes.proposal
 	if votes.staged != nil {
-		l.statements.pool.addTable(p.votes, votes.replacedRows)
-		p.votes = votes.staged
+		p.votes.moveFrom(votes.staged)
 	} else {
-		l.statements.applyVotes(votes, p.votes)
-		l.attachVotes(p)
-	}
-	if votes.isAttached {
-		block.proposals = append(block.proposals, p)
+		l.statements.applyVotes(votes, &p.votes)
 	}
 	if votes.isChanged {
 		l.markChanged(p)
@@ -277,7 +264,7 @@ func (l *Ledger) tallyVotes(votes *proposalVotes, block *rationaleBlock) {
 	if votes.hasNewDeferred {
 		p.votes.deferred.awaitedUntilMs = p.domain.voteMs + deferralGraceMs
 	}
-	if votes.hasConfirmations {
+	if l.attachVotes(p); votes.hasConfirmations {
 		l.applyItemlessConfirmations(p, l.statements.getIndexes(votes))
 	}
 }

@@ -28,6 +28,21 @@ type voteTable struct {
 	repeatedBy validatorset.Set
 }
 
+// moveFrom takes over the memory of source, which must not be used afterwards.
+func (t *voteTable) moveFrom(source *voteTable) {
+	*t = *source
+	if d := &t.deferred; len(d.attachments) <= len(d.firstAttachment) {
+		d.attachments = append(d.firstAttachment[:0], source.deferred.attachments...)
+	}
+}
+
+func (t *voteTable) cloneFrom(source *voteTable) {
+	*t = *source
+	t.rows = append(make([]byte, 0, max(len(t.rows), typicalRowsBytes)), t.rows...)
+	t.abstentions, t.deferred.abstentions = slices.Clone(t.abstentions), slices.Clone(t.deferred.abstentions)
+	t.deferred.attachments = append(t.deferred.firstAttachment[:0], source.deferred.attachments...)
+}
+
 // verdicts holds at most one vote of each validator, without its citations.
 type verdicts struct {
 	endorsedBy, rejectedBy validatorset.Set
