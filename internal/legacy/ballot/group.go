@@ -12,8 +12,6 @@ const (
 	MaxGroupStatements = 256
 
 	digestBytes = len(signing.Digest{})
-	// maxGroupBytes is the most that one group adds to Ballot.attempt_ids_digest.
-	maxGroupBytes = digestBytes + binary.MaxVarintLen16
 )
 
 // Group is a run of a ballot's statements whose attempt IDs are signed under one digest.

@@ -10,9 +10,6 @@ import (
 // A marker is a statement with a rationale and no vote, which the ledger of every version ignores. Its digest is shared by
 // the ballot's following endorsements that have none of their own, up to the next marker. A digest of zeros stands for no rationale.
 
-// maxMarkerBytes includes the group that a marker may begin.
-const maxMarkerBytes = maxHeaderBytes + maxGroupBytes + digestBytes
-
 func canShareRationale(vote *pb.Vote) bool {
 	return vote.GetVerdict() == pb.Verdict_VERDICT_ENDORSE && len(vote.GetRationaleDigest()) == 0
 }

@@ -11,8 +11,6 @@ import (
 const (
 	// maxBallotActionBytes is the limit on Ballot.signed_action from version 3 on. It nearly fills a ballot.
 	maxBallotActionBytes = 252 << 10
-	// actionPartBytes is the size of the parts of a larger action.
-	actionPartBytes = 192 << 10
 	// actionPrefixLifetimeMs is the steady clock's time for which the parts of an action wait for the next one.
 	actionPrefixLifetimeMs = 60_000
 )

@@ -94,7 +94,8 @@ func (b *Batch) inspectClaims(log *genesis.Log) []InspectedClaim {
 			}
 		}
 	}
-	inspected, chunkSize := make([]InspectedClaim, len(encodedClaims)), max(minClaimChunk, len(encodedClaims)/maxClaimChunks+1)
+	inspected := make([]InspectedClaim, len(encodedClaims))
+	chunkSize := max(minClaimChunk, len(encodedClaims)/maxClaimChunks+1)
 	inspectChunk := func(start int) {
 		copy(inspected[start:], InspectClaims(log, encodedClaims[start:min(start+chunkSize, len(inspected))]...))
 	}

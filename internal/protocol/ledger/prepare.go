@@ -41,8 +41,8 @@ func (l *Ledger) Prepare(height uint64, batch *Batch) {
 	l.preparedBatch = batch
 }
 
-// estimateDecisions counts the proposals whose deferred votes the block may count, if they have had many at once.
-// With slow judges, those are thousands, and the last block's decisions are the better estimate.
+// estimateDecisions counts the proposals that had many votes in a block whose batches this one acknowledges.
+// With slow judges there are none, so it adds an estimate from the last block's decisions.
 func (l *Ledger) estimateDecisions() int {
 	count := l.lastDecisionCount * 3 / 2
 	for _, acknowledged := range l.statements.batchHolders {
@@ -77,7 +77,8 @@ func (l *Ledger) reserveResult(batch *Batch, decisionCount int) {
 			Durable:  make([]OrderedRationales, 0, durableCount),
 		},
 	}
-	if byteCount := decisionCount*typicalEntryBytes + len(batch.claims)*typicalEntryBytes/4; len(l.spareBytes) < byteCount {
+	byteCount := decisionCount*typicalEntryBytes + len(batch.claims)*typicalEntryBytes/4
+	if len(l.spareBytes) < byteCount {
 		l.spareBytes = make([]byte, byteCount)
 		clear(l.spareBytes) // It takes the page faults.
 	}
