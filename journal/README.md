@@ -157,6 +157,9 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Locks and storage classes apply only to shards](decisions/bucket-settings.md)
 - [Redaction](decisions/redaction.md)
 - [A rebuild yields to proposals](decisions/rebuild-priority.md)
+- [All validators share a rebuild](decisions/shared-rebuild.md)
+- [A kept store is verified with signed digests](decisions/signed-digests.md)
+- [Old shards move to a colder storage class](decisions/cold-storage-class.md)
 
 ### Governance and operations
 
