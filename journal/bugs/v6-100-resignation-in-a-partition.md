@@ -12,4 +12,4 @@ The test counts shard roots, and `TestBatchOfAnOverdueBallotIsPushedAgainOnlyInA
 
 **V6-102: a lost or refused push costs the author's timeout.** Holders send no refusals, and pushes are not repeated. Release 0.5 dropped the texts at once after a refusal, and committed within 1 s. The first commit now takes 2.35 s, with its texts.
 While few texts wait, they now go inline after 1 s instead of 2 s, and that commit takes under 1.5 s. With 500 ms, two fault tests no longer saw the votes wait, so we left it at 1 s.
-A busy author still waits 2 s, because its inline texts load the leader.
+An author with several batches still waits 2 s. Without that condition, inline texts raised the longest latency of a simulated flood from 7.6 to 10.8 s.

@@ -15,7 +15,8 @@ const (
 	// A batch is late after lateTimeout, provided that lateBlockCount blocks after its own could have made it durable.
 	// So neither slow rounds nor the loss of the quorum make it late.
 	lateTimeout, lateBlockCount = 2 * time.Second, 2
-	// quickLateTimeout replaces lateTimeout while so few texts wait that they cost the leader little.
+	// quickLateTimeout replaces lateTimeout for a lone batch of so few texts that they cost the leader little.
+	// Several batches show a load, under which slow holders are likelier than a lost push.
 	quickLateTimeout = time.Second
 	// maxFailedTermCount terms without a durable batch may leave no lateTimeout within the 10 s from a heal to a
 	// commit, unless they have taken less than maxFailedTime.
@@ -231,7 +232,8 @@ func (a *Author) RunMaintenance() {
 	a.writer.flushGroup() // No ballot takes a group whose proposals have ended.
 	now, height := a.config.GetElapsed(), a.config.Ledger.GetCheckpoint().GetHeight()
 	timeout, validatorCount := lateTimeout, a.config.Log.Committee.GetSize()
-	if a.writer.byteCount <= min(leaderBytesPerSecond/(validatorCount*validatorCount), maxOrderingPushBytes) {
+	if len(a.batches) == 1 &&
+		a.writer.byteCount <= min(leaderBytesPerSecond/(validatorCount*validatorCount), maxOrderingPushBytes) {
 		timeout = quickLateTimeout
 	}
 	for index, batch := range slices.Backward(a.batches) {
