@@ -41,8 +41,9 @@ On a shared host, the default block interval now grows with `N²` above 64, whic
 | Validators | Rate | Links, MB/s | p50; p99, ms | The slowest 1% around a killed leader, ms | Leader, MB/s |
 |---|---|---|---|---|---|
 | 128 | 2,000/s | 200 | 111; 161 | 805 | 105 |
+| 256 | 1,000/s | 200 | 158; not separable from the kill in phases of 0.3 s | 1,116 | 140 to 195 |
 
-So with relays the leader's link is not the limit. CPU time will be, and needs separate machines.
+With relays, the leader's link does not limit 128 validators. With 256 it is nearly full, in rounds of 15 ms that no real CPU would allow. The highest rates need separate machines.
 
 ## Three regions
 

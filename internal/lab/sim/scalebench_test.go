@@ -33,7 +33,9 @@ func BenchmarkScale(*testing.B) {
 	leaders := s.listLeaders(2)
 	ingresses := s.listOthers(leaders)[:24]
 	s.measureLatencies(ingresses, 100*time.Millisecond, time.Duration(*benchmarkRegionCount)*time.Second)
-	printLeaderTraffic := func() { fmt.Printf("%v: the leader has sent %d MB\n", s.now, leaders[0].process.usage.sentBytes>>20) }
+	printLeaderTraffic := func() {
+		fmt.Printf("%v: the leader has sent %d MiB\n", s.now, leaders[0].process.usage.sentBytes>>20)
+	}
 	phases := []loadPhase{{start: printLeaderTraffic}, {start: printLeaderTraffic}, {start: func() {
 		printLeaderTraffic()
 		if testing.Verbose() {

@@ -8,8 +8,8 @@ import (
 // rankedRoundAge is the number of later proposals after which a missing vote counts as the last.
 const rankedRoundAge = 2
 
-// voterRanking orders the validators by how early their votes arrive. A leader's link sends the copies of a proposal one
-// after another, so those that go to slow or absent voters first would delay the quorum.
+// voterRanking orders the validators by how early their votes arrive. A leader's link sends the copies of a proposal
+// one after another, so those that go to slow or absent voters first would delay the quorum.
 //
 // It averages positions and not times, so one long pause of a validator or of the leader has a bounded effect.
 type voterRanking struct {

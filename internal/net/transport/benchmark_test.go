@@ -109,7 +109,7 @@ func BenchmarkRound(b *testing.B) {
 	b.ReportMetric(float64(broadcastTime.Microseconds())/float64(b.N), "us-in-Broadcast")
 }
 
-// BenchmarkPushes lets some of 16 nodes send 2 KB to all others at an interval, as authors of rationales and ingresses do.
+// BenchmarkPushes lets some of 16 nodes send 2 KB to all others at an interval, as authors and ingresses do.
 func BenchmarkPushes(b *testing.B) {
 	const nodeCount = 16
 	for _, senderCount := range []int{nodeCount, nodeCount / 4} {

@@ -21,11 +21,18 @@ func buildPart(sequence uint32, payloadBytes int) *pb.PeerMessage {
 	return &pb.PeerMessage{Body: &pb.PeerMessage_PayloadPart{PayloadPart: part}}
 }
 
+// stopClock keeps the frames of a node that does not run yet from expiring on a slow machine.
+func (n *testNode) stopClock(t *testing.T) {
+	n.config.Loop = runloop.StartWithClock(func() time.Duration { return 0 })
+	t.Cleanup(n.config.Loop.Stop)
+}
+
 // connectWithoutFlushers returns a node whose flushers never run, as if they got no core, and its peers' ends of the
 // ordering connections.
 func connectWithoutFlushers(t *testing.T, peerCount int) (*testNode, []*frameReader) {
 	nodes := newTestNodes(t, peerCount+1)
 	sender := nodes[peerCount]
+	sender.stopClock(t)
 	ctx, cancel := context.WithCancel(context.Background())
 	sender.handler = sender
 	sender.goroutines.Go(func() { sender.acceptConnections(ctx, sender.listener) })
@@ -131,7 +138,12 @@ func TestRecordsThatNobodyWritesAreBounded(t *testing.T) {
 
 func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 	t.Parallel()
-	nodes := startTestNodes(t, 2)
+	nodes := newTestNodes(t, 2)
+	nodes[0].stopClock(t)
+	for _, n := range nodes {
+		n.startRunning(t)
+	}
+	nodes[0].waitForConnections(t, 1)
 	const senderCount, messageCount = 4, 500
 	var senders sync.WaitGroup
 	for sender := range senderCount {

@@ -26,7 +26,8 @@ func TestSlowQuorumGetsFewProbesWhileTermsFail(t *testing.T) {
 	}
 	c.runFor(duration)
 	// Each replica probes all after each pause, and the leader three times in a leader timeout.
-	maxCount := validatorCount * int(validatorCount*duration/(2*oneWayDelay+testLeaderTimeout)+3*duration/testLeaderTimeout)
+	const period = 2*oneWayDelay + testLeaderTimeout
+	maxCount := validatorCount * int(validatorCount*duration/period+3*duration/testLeaderTimeout)
 	if c.getTerm() == term || probeCount > maxCount {
 		t.Errorf("%d terms ended with %d probes, expected some and at most %d", c.getTerm()-term, probeCount, maxCount)
 	}

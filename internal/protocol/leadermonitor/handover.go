@@ -25,8 +25,8 @@ const (
 // Handover decides whether a leader resigns because its host loses time, to its neighbors or to a quota of CPU time.
 // No follower can tell that from a slow network, and none has a reason to complain while the leader meets its timeouts.
 //
-// A slow leader broadcasts a poll, and each follower repeats it to all. A follower that has it from a quorum reports its
-// own losses to the leader. Invariants:
+// A slow leader broadcasts a poll, and each follower repeats it to all. A follower that has it from a quorum reports
+// its own losses to the leader. Invariants:
 //
 //  1. The leader resigns only with reports from a quorum. The poll has then taken the paths that a change of the term
 //     needs. While the followers reach only the leader, no other term could begin.
