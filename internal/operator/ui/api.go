@@ -14,6 +14,7 @@ import (
 	"github.com/tidwall/pretty"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/internal/server/health"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -62,7 +63,9 @@ func (s *Server) getEntry(ctx context.Context, request *http.Request) (any, erro
 	requests.Go(func() { execution, executionErr = audit.FetchExecution(ctx, s.cluster, decision) })
 	requests.Go(func() { references = audit.FetchReferences(ctx, s.cluster, decision) })
 	isEscalation := decision.Outcome == pb.Outcome_OUTCOME_ESCALATED
-	if isEscalation || len(decision.Entry.GetDecision().GetVotes().GetCitations()) > 0 {
+	// Votes without citations have rationales, which a redaction also withholds.
+	hasCitations := len(decision.Entry.GetDecision().GetVotes().GetCitations()) > 0
+	if isEscalation || hasCitations || len(detail.Validators) > 0 {
 		requests.Go(func() { evidence, evidenceErr = s.cluster.GetBundle(ctx, decision) })
 	}
 	requests.Wait()
@@ -77,6 +80,9 @@ func (s *Server) getEntry(ctx context.Context, request *http.Request) (any, erro
 	references.AddWarning("The evidence is unavailable", evidenceErr)
 	if detail.Explanation, err = audit.ExplainDecision(decision, evidence); err == nil {
 		detail.Execution, detail.References = execution, references
+		if errors.Is(evidenceErr, client.ErrRedacted) || errors.Is(evidenceErr, client.ErrUnverifiableRedaction) {
+			detail.Redaction = evidenceErr.Error()
+		}
 		detail.AddRationale(ctx, s.cluster, decision)
 		if isEscalation && evidence != nil {
 			detail.Evidence = listUncitedItems(evidence, detail.Citations)

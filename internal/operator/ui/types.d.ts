@@ -90,6 +90,7 @@ interface EntryDetail extends Summary {
   denials?: Summary[];
   withdrawal?: string;
   unusability?: string;
+  redaction?: string;
   marks?: string[];
   restriction?: Summary;
   commands?: string[];

@@ -52,9 +52,15 @@ function showView(...children) {
   view.replaceChildren(createElement("div", {}, ...children));
 }
 
+/** @param {unknown} response of any view. Only an entry has evidence. */
+function isRedacted(response) {
+  return Object(response).redaction !== undefined;
+}
+
 /**
  * Shows a view and updates it until signal aborts.
  * An update waits while text is selected, or the pointer or the focus is in a view with links. The view is then marked as outdated.
+ * A new redaction never waits, because the outdated view has the redacted evidence.
  * @param {string} title empty if the content has its own.
  * @param {string | (() => Promise<unknown>)} source the path in the API, or a function that returns each response.
  * @param {(response: any) => import("./dom.js").Child[]} render
@@ -73,8 +79,10 @@ async function followView(title, source, render, signal, intervalMs = POLL_INTER
   markOutdated(false);
   container.replaceChildren(createElement("div", { class: "heading" }, title !== "" && createElement("h1", {}, title), updateButton, createElement("label", {}, pauseInput, "Pause"), outdatedMark), content);
   let [shownText, latestText, latestResponse, hasFailed] = ["", "", undefined, false];
+  let showsRedaction = false;
   const showLatest = () => {
     const isFirst = shownText === "";
+    showsRedaction = isRedacted(latestResponse);
     [shownText, updateButton.disabled] = [latestText, true];
     markOutdated(false);
     content.replaceChildren(createElement("div", {}, ...render(latestResponse)));
@@ -92,7 +100,8 @@ async function followView(title, source, render, signal, intervalMs = POLL_INTER
       // After a tap, a touch screen keeps :hover.
       const isInUse = pauseInput.checked || content.matches(lastPointerType === "touch" ? ":focus-within:has(a)" : ":is(:hover, :focus-within):has(a)") || getSelection()?.isCollapsed === false;
       updateButton.disabled = latestText === shownText;
-      if (shownText === "" || latestText !== shownText && !isInUse) {
+      const hasNewRedaction = isRedacted(latestResponse) && !showsRedaction;
+      if (shownText === "" || hasNewRedaction || latestText !== shownText && !isInUse) {
         showLatest();
       }
       markOutdated(latestText !== shownText);
