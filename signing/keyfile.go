@@ -40,6 +40,9 @@ func ReadKeyFile(path string) (PrivateKey, error) {
 	if block == nil {
 		return nil, fmt.Errorf("key file %s contains no PEM block", path)
 	}
+	if block.Type == "ENCRYPTED PRIVATE KEY" {
+		return nil, fmt.Errorf("key file %s is encrypted, expected an unencrypted key as from 'openssl pkey'", path)
+	}
 	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
 	if err != nil {
 		return nil, fmt.Errorf("key file %s: %w", path, err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/operator/pipeline"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -80,6 +81,9 @@ func (s *submitCommand) run(ctx context.Context, app *console.Application, clust
 		request.IdempotencyKey = s.idempotencyKey
 	}
 	if s.collects {
+		if err := pipeline.WaitForConfiguration(ctx, cluster); err != nil {
+			return fmt.Errorf("collect evidence: %w", err)
+		}
 		if request.Bundle, err = cluster.CollectEvidence(ctx, request.Change, request.Caller, request.Bundle.ListItems()...); err != nil {
 			return fmt.Errorf("collect evidence: %w", err)
 		}

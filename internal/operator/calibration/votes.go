@@ -108,7 +108,8 @@ func (r *votesReader) readVotes(source io.Reader, committee []*pb.Validator) (*V
 		for index, validator := range r.Validators {
 			if labelled.getVerdict(index) == pb.Verdict_VERDICT_UNSPECIFIED && !validator.GetQuarantined() {
 				return nil, fmt.Errorf("line %d: item %q of domain %q has no vote of validator %q; "+
-					"ask its judge again, or record abstain with the abstention_reason judge_unavailable",
+					"ask its judge again, add a new validator with --quarantine, "+
+					"or record abstain with the abstention_reason judge_unavailable for a failed call",
 					labelled.firstLine, labelled.item, labelled.domain, validator.GetName())
 			}
 		}

@@ -46,6 +46,9 @@ func collectForChange(ctx context.Context, cluster *client.Client, workspace *te
 	if err != nil {
 		return err
 	}
+	if err := WaitForConfiguration(ctx, cluster); err != nil {
+		return err
+	}
 	evidence, err := cluster.CollectEvidence(ctx, change.Change, "", stored.ListItems()...)
 	if err != nil {
 		return err
