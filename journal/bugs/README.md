@@ -14,6 +14,7 @@
 | [V6-7](v6-7-median-hides-slow-judges.md) | Closed | `report` understated a lineage's p99 |
 | [V6-8](v6-8-list-omits-withdrawals.md) | Closed | the page's search showed withdrawn commits as usable |
 | [V6-9](v6-9-search-results-outdated.md) | Closed | open search results missed later events; also U2 and U3 |
+| [V6-10](v6-10-page-and-command-errors.md) | Open | redacted evidence stayed on the page (U6), and V6-10 to V6-17; only the warnings V6-11 and V6-13 are missing |
 | [V6-18](v6-18-readers-in-every-generator.md) | Closed | `bench` started its readers and followers in every generator |
 | [V6-19](v6-19-follow-omits-escalations.md) | Closed | `escalations list --follow` never printed the escalations that its first list omitted |
 | [V6-30](v6-30-deleted-spare-segment.md) | Closed | the deletion of the spare segment failed a sync |
