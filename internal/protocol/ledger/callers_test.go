@@ -81,30 +81,64 @@ func (h *harness) refuseVariants(caller string, variantCount int) {
 	requireEqual(h.t, "refused count of "+caller, len(h.executeBlock(0).Entries), variantCount)
 }
 
+// refuseSpreadCalls admits all variants before it refuses the first.
+func (h *harness) refuseSpreadCalls(caller string, variantCount int) {
+	var ids []signing.Digest
+	for number := range variantCount {
+		ids = append(ids, h.queueAttempt(number%4, h.newSpreadCall(caller, number)))
+	}
+	h.executeBlock(0)
+	for _, id := range ids {
+		h.queueEvidence(id)
+		h.queueVote(h.online, id, newRejection("/0"))
+	}
+	requireEqual(h.t, "refused count of "+caller, len(h.executeBlock(0).Entries), variantCount)
+}
+
+// startUnboundGatewayHarness attests no resource either, so the changes of all resources are variants of each other.
+func startUnboundGatewayHarness(t *testing.T) *harness {
+	setCooldown := editParameters(func(p *pb.Parameters) { p.CooldownMs = 60_000 })
+	return startHarness(t, newFixture(4, addGatewayRoles, setCooldown, func(source *pb.Genesis) {
+		for _, edited := range source.GetConfiguration().GetPolicies() {
+			for _, obligation := range edited.GetObligations() {
+				obligation.Predicate, obligation.BoundToResource = "value.ok", false
+			}
+		}
+	}))
+}
+
+// newSpreadCall has a resource of its own, so that the attempts of one resource do not limit it.
+func (h *harness) newSpreadCall(caller string, number int) *pb.Attempt {
+	name := fmt.Sprint(caller, "-", number)
+	proposal := newProposal(name, name)
+	proposal.Caller = caller
+	return h.newAttempt(proposal, 60_000)
+}
+
 func TestVariantLimitOfOneCallerThrottlesNoOther(t *testing.T) {
 	for _, variantCount := range []int{maxVariantDraws, maxGatewayVariantDraws} {
-		h := startUnattestedGatewayHarness(t, version4)
-		h.refuseVariants("looping", variantCount)
-		h.requireIgnored(0, h.newVariantCall("looping", -1), ErrThrottled)
-		require.NoError(t, h.ledger.CheckAdmission(h.newVariantCall("other", -1).GetSignedProposal(), signing.Digest{}))
+		h := startUnboundGatewayHarness(t)
+		h.refuseSpreadCalls("looping", variantCount)
+		h.requireIgnored(0, h.newSpreadCall("looping", -1), ErrThrottled)
+		require.NoError(t, h.ledger.CheckAdmission(h.newSpreadCall("other", -1).GetSignedProposal(), signing.Digest{}))
 	}
 }
 
 func TestCallersShareTheVariantLimitOfTheirGateway(t *testing.T) {
-	h := startUnattestedGatewayHarness(t, version4)
+	h := startUnboundGatewayHarness(t)
 	for number := range 32 {
-		h.refuseVariants(fmt.Sprint("agent-", number), maxGatewayVariantDraws/32-1)
+		h.refuseSpreadCalls(fmt.Sprint("agent-", number), maxGatewayVariantDraws/32-1)
 	}
-	h.refuseVariants("agent-32", 31)
-	endorsed := h.admitAttempt(0, h.newVariantCall("endorsed", 0))
+	h.refuseSpreadCalls("agent-32", 31)
+	endorsed := h.admitAttempt(0, h.newSpreadCall("endorsed", 0))
 	h.queueEvidence(endorsed)
-	h.refuseVariants("last", 1)
+	h.refuseSpreadCalls("last", 1)
 
 	h.queueVote(h.online, endorsed, newEndorsement(""))
 	h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT)
-	h.requireIgnored(0, h.newVariantCall("new-agent", 0), ErrThrottled)
+	h.requireIgnored(0, h.newSpreadCall("new-agent", 0), ErrThrottled)
 	h.runFor(62_000)
-	h.admitAttempt(0, h.newVariantCall("new-agent", 0))
+	h.admitAttempt(0, h.newSpreadCall("new-agent", 0))
 }
 
 func TestCallerMakesItsBallotMalformedInVersion3(t *testing.T) {
