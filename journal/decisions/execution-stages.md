@@ -13,7 +13,7 @@ The warm benchmark took 15 us, and [its profile was flat](tally-in-place.md). Th
 With it, the old code took 33 to 63 us, like the VMs.
 
 The variants ran at the same time on one core each, and changed cores between three runs. The 32-core host had a load average of 70 to 150, so differences below 20% show nothing.
-Figures are wall time in us per proposal, including the collector. **No variant has been measured on separate machines here.**
+Figures are wall time in us per proposal, including the collector.
 
 ## Results
 
@@ -31,6 +31,9 @@ Figures are wall time in us per proposal, including the collector. **No variant 
 | | `Prepare` | 15, 17, 19 | 29, 32, 36 | 68, 83, 89 |
 
 By the medians, `Execute` fell by about 40% with instant judges or gates, and by 13% with slow judges. **The CPU time did not fall.** It is equal with instant judges, and about 10% higher otherwise.
+
+On 64 VMs at 2,000/s, `Execute` fell from 7.5% to 4.6% of the followers' CPU time, and `Prepare` rose from 1.5% to 3.7%. Those are single profiles, with other changes between them.
+At 4,000/s a voter's execution still took 6.7 ms of a 38 ms round, and with slow judges 3.4 of 19 ms.
 
 The changes were measured together. The shares are those of the VMs' profile of `Execute` before them.
 

@@ -34,7 +34,7 @@ That still costs each old block time in proportion to the pending proposals. It 
 
 - **All tests of the ledger passed, and the saved clusters hung.** The voter holds a pointer to each pending attempt, and every import made new ones. The import now keeps their addresses.
 - About 40 scenarios began with a block of the current version, and then lowered it. The flags had allowed that, and consensus does not. The harness now repeats the first block.
-- A scenario that compared versions 3 and 4 then tested only the frozen copy. Its mutant survived, which showed that.
+- Ten scenarios that used an earlier version for a rule that still holds then tested only the frozen copy. Two surviving mutants showed that. They now end in the current version.
 
 ## What remains in the live ledger
 

@@ -50,7 +50,7 @@ func TestSealingNeedsAQuorumOfEqualAcknowledgements(t *testing.T) {
 
 // Of a committee of 100, any 34 shards are needed. Version 2 waits for 55, which survive 21 losses.
 func TestSealingOfASegmentOfALargerCommittee(t *testing.T) {
-	for version, neededCount := range map[uint32]int{version2: 55, version3: 43} {
+	for version, neededCount := range map[uint32]int{version2: 55, version3: 43, version6: 43} {
 		h := newHarness(t)
 		h.blockVersion = version
 		before := h.acknowledgeSegment(newSpan(0, neededCount-1), newSegment(0, 100), 20)

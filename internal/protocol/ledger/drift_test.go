@@ -167,11 +167,11 @@ func TestProfileOfFewCasesIsRefutedFromVersion3(t *testing.T) {
 	h := newHarness(t, addCanaryRole)
 	h.blockVersion = version2
 	h.installProfilesOfFewCases()
-	for _, h.blockVersion = range []uint32{version2, version3} {
+	for _, h.blockVersion = range []uint32{version2, version6} {
 		for index := 0; index < 35 && !h.getFirewallDrift().GetSuspended(); index++ {
 			h.judgeProposal(fmt.Sprint("drifted-", h.height), validatorset.NewRange(40))
 		}
-		requireEqual(t, fmt.Sprint("suspended in version ", h.blockVersion), h.getFirewallDrift().GetSuspended(), h.blockVersion == version3)
+		requireEqual(t, fmt.Sprint("suspended in version ", h.blockVersion), h.getFirewallDrift().GetSuspended(), h.blockVersion == version6)
 	}
 }
 

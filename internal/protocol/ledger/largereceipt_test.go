@@ -80,7 +80,7 @@ func TestActionPartsAreBoundedByVersionSizeAndTime(t *testing.T) {
 	h.blockVersion = version2
 	h.orderBallotAction(h.ledger.EncodeBallotAction(1, oversized))
 	requireEqual(t, "stored bytes in version 2", countStoredBytes(), 0)
-	h.blockVersion = version3
+	h.blockVersion = version6
 	for range len(oversized) / actionPartBytes {
 		h.orderBallotAction(h.ledger.EncodeBallotAction(1, oversized))
 	}

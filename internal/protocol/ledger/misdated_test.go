@@ -38,7 +38,7 @@ func TestShortClockErrorAfterAnEarlierOneMisdatesOnlyItsKeys(t *testing.T) {
 
 // Without a record of its key or its date, no ingress searches for the decision once its attestations look recent.
 func TestKeyThatIsPendingAtACorrectionIsRecorded(t *testing.T) {
-	for _, version := range []uint32{version2, version3} {
+	for _, version := range []uint32{version2, version6} {
 		h, source := newHarness(t), newProposal("a", "a")
 		h.blockVersion = version
 		h.executeBlock(1_000)
@@ -47,11 +47,11 @@ func TestKeyThatIsPendingAtACorrectionIsRecorded(t *testing.T) {
 		admittedAtMs := h.nowMs
 		h.executeBlock(-dayMs)
 		requireEqual(t, "correction count", len(h.ledger.ListCorrectionIndexes()), 1)
-		requireEqual(t, "record in the correcting block", h.ledger.GetMisdatedKeys() != nil, version == version3)
-		h.blockVersion = version3
+		requireEqual(t, "record in the correcting block", h.ledger.GetMisdatedKeys() != nil, version == version6)
+		h.blockVersion = version6
 		h.executeBlock(1)
 		keys := h.ledger.GetMisdatedKeys()
-		requireEqual(t, "record of the key", slices.Contains(keys.GetPending(), FingerprintKey(signing.HashIdempotencyKey(source))), version == version3)
+		requireEqual(t, "record of the key", slices.Contains(keys.GetPending(), FingerprintKey(signing.HashIdempotencyKey(source))), version == version6)
 		requireEqual(t, "record of the date", keys.GetForgottenTimeMs() >= admittedAtMs && keys.GetUnrecordedCount() == 1, version == version2)
 	}
 }
@@ -73,7 +73,7 @@ func TestVersion2CorrectionOfAPeriodWithoutAdmissionsCountsAsUnrecorded(t *testi
 	h.requireDecision(h.executeBlock(0), committed, 0)
 	h.executeBlock(-dayMs)
 	requireEqual(t, "correction count", len(h.ledger.ListCorrectionIndexes()), 1)
-	h.blockVersion = version3
+	h.blockVersion = version6
 	h.executeBlock(1)
 	requireEqual(t, "unrecorded_count", h.ledger.GetMisdatedKeys().GetUnrecordedCount(), 1)
 }

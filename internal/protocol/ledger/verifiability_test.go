@@ -140,6 +140,6 @@ func TestCommitThatWaivesAQuarantinedLineageCanBeLabelledFromVersion3(t *testing
 	h.applyAction(h.draftCalibratedChange(newQuarantine("lineage-0")))
 	label := h.draftLabel(h.commitProposal())
 	h.requireRejected(label, "no lineage of its profile")
-	h.blockVersion = version3
+	h.blockVersion = version6
 	h.applyAction(label)
 }
