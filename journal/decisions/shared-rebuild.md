@@ -53,6 +53,15 @@ That is twice as fast, and **does not show the tenfold target**, which needs a c
 So the receiver does 5.5 to 9.8 times less, and is still the bottleneck. In a profile, about half of its time was the verification, which has one core, and the rest the upload, which runs beside it. At the target of 70 MB/s each peer would spend a fifth of a core, and 0.3% of its loop (computed).
 The rate and the growth of the p99 with 64 machines were not measured here.
 
+Seven validators on the six cores had 300 proposals/s for 7 s, without and with a continuous rebuild. The p99 without one varied from 1.1 to 4.1 s, so **these runs say nothing about the target of 20%**.
+
+| | Before | After |
+|---|---|---|
+| p99 without and with a rebuild, s | 1.3, 1.3; 2.0, 1.1; 1.1, 1.9 | 4.1, 1.7; 1.9, 4.0; 2.9, 1.6 |
+| Objects, MB/s, partly without load | 19, 20, 21 | 34, 31, 22 |
+
+The later binary also had other changes than the rebuild, and I did not examine why its p99 without a rebuild was higher.
+
 ## What failed
 
 - My first measurement deleted each object again after its rebuild. With 10 MB of history it gave 5.4 and 7.5 MB/s, because the validator waited for the next loss most of the time.
