@@ -48,3 +48,12 @@ A lying successor can prevent a handover, and liars can complete the quorum of r
 
 The first run of this version never resigned. The machine lost a fifth or more of its time to the hypervisor, which every validator reported. Late sleeps counted half and only the greater measure counted, so
 the stopped leader reached about 0.35 at most, and no successor had less than half of that. The measures now add up, and late sleeps count more fully the more there are.
+
+With 16 validators on six cores at 100/s, each of five later runs had exactly one change of the leader.
+
+| p50, ms | Runs |
+|---|---|
+| Undisturbed | 753, 957, 349, 343, 599 |
+| From 5 s after the leader became slow | 389, 208, 202, **1,058**, 384 |
+
+Four runs met the aim of 1.5 times. The hypervisor stole up to half of the CPU time in each, so they show the handover, but not its gain.
