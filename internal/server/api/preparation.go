@@ -41,7 +41,9 @@ func (s *service) prepareSubmission(ctx context.Context, backend *Backend, reque
 		err = runShortScan()
 	}
 	if permit.FinishPreparation(submission.GetEvaluationBytes()); errors.Is(err, secrets.ErrWorkLimit) {
-		err = s.scans.runLongScan(ctx, clientName, request)
+		// The scan's time says nothing about the cluster, and must not hold the window. Submit acquires another permit.
+		permit.Release()
+		permit, err = nil, s.scans.runLongScan(ctx, clientName, request)
 	}
 	if errors.Is(err, secrets.ErrSecret) {
 		submission.RefuseUnlessDecided(fmt.Errorf("%w: %w", ingress.ErrInvalid, err))

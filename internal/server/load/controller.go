@@ -131,10 +131,8 @@ type Controller struct {
 	// recoveryTime is what remains of recoveryTimeout.
 	recoveryTime time.Duration
 
-	// hasSlowJudges means that the judges' time would hide the cluster's queues in the time until a decision.
-	hasSlowJudges bool
-	window        window
-	load          int
+	window window
+	load   int
 	// fullAt is the last time at which a permit waited for the window.
 	fullAt    time.Duration
 	storage   storageMonitor
@@ -175,12 +173,12 @@ func (c *Controller) Update(conditions Conditions) Status {
 	c.updateOverload(longestWait, interval)
 	longestUnstored := c.storage.update(c.started, now, interval)
 	// Full CPUs lengthen the judges' calls too, but no more than the storage.
-	c.hasSlowJudges = conditions.JudgeTime > max(maxQuickJudgeTime, 2*max(c.storage.delay, longestUnstored))
+	c.window.hasSlowJudges = conditions.JudgeTime > max(maxQuickJudgeTime, 2*max(c.storage.delay, longestUnstored))
 	sample := windowSample{
 		Conditions: conditions, interval: interval, hasQueue: hasQueue, isOverloaded: c.isOverloaded(),
 		pauseTime: conditions.StoragePause, clusterDelay: conditions.StorageDelay,
 	}
-	if !c.hasSlowJudges { // The votes take about as many rounds as the storage.
+	if !c.window.hasSlowJudges { // The votes take about as many rounds as the storage.
 		sample.pauseTime, sample.clusterDelay = conditions.DecisionPause, 2*conditions.StorageDelay
 	}
 	sample.oldestAge = c.expireStarted(now)
@@ -210,7 +208,7 @@ func (c *Controller) expireStarted(now time.Duration) (oldestAge time.Duration) 
 	holdTime := c.window.getHoldTime()
 	c.started = slices.DeleteFunc(c.started, func(permit *Permit) bool {
 		switch age := now - permit.startedAt; {
-		case permit.state == permitStored && c.hasSlowJudges:
+		case permit.state == permitStored && c.window.hasSlowJudges:
 			permit.setState(permitReleased)
 		case permit.state == permitStored && age > holdTime:
 			permit.endAfter(age)

@@ -170,7 +170,7 @@ func (p *Permit) RecordStorage() {
 	}
 	now := c.config.GetElapsed()
 	c.storage.recordPermit(p, now)
-	if p.largeBytes > 0 || c.hasSlowJudges {
+	if p.largeBytes > 0 || c.window.hasSlowJudges {
 		p.endAfter(now - p.startedAt)
 	} else {
 		p.setState(permitStored)

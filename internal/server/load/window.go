@@ -3,8 +3,9 @@ package load
 import "time"
 
 const (
-	// maxQueueDelay is the part of a permit's duration that the cluster's queues may cause.
-	maxQueueDelay = 800 * time.Millisecond
+	// maxQueueDelay is the part of a permit's duration that the cluster's queues may cause. A longer queue forms at the
+	// slowest readers, and causes pulls and wider stages. Beside slow judges, the storage may take maxStorageQueueDelay.
+	maxQueueDelay, maxStorageQueueDelay = 400 * time.Millisecond, 800 * time.Millisecond
 	// maxBaseDelay is the longest constant delay at which the rate is kept.
 	maxBaseDelay = 2500 * time.Millisecond
 	// A delay shows no queue up to 1.5 times the usual one, or 1.25 times in a strict window, plus delayJitter.
@@ -33,7 +34,7 @@ const (
 	// stateTimeout is the time for which a state outlasts its cause.
 	stateTimeout = 2 * time.Second
 	// A limiting window halves to measure a base delay above minProbedDelay again, after probeDelayCount delays.
-	minProbedDelay, probeDelayCount = 400 * time.Millisecond, 8
+	minProbedDelay, probeDelayCount = 300 * time.Millisecond, 8
 )
 
 // windowSample describes the ingress at one update of its window.
@@ -66,6 +67,8 @@ type window struct {
 	limitingTime time.Duration
 	// isStrict makes getQueueThreshold the longest delay, at the cost of throughput.
 	isStrict bool
+	// hasSlowJudges means that the judges' time would hide the cluster's queues, so permits leave at their storage.
+	hasSlowJudges bool
 	// hasSteadyClients stops the slow growth, which would trade their latency for the throughput of a burst.
 	hasSteadyClients bool
 
@@ -94,14 +97,18 @@ func (w *window) getQueueThreshold() time.Duration {
 }
 
 func (w *window) getMaxDelay() time.Duration {
-	if w.isStrict && w.baseDelay > 0 {
+	switch {
+	case w.isStrict && w.baseDelay > 0:
 		return min(w.getQueueThreshold(), w.baseDelay+maxQueueDelay)
+	case w.hasSlowJudges:
+		return w.baseDelay + maxStorageQueueDelay
+	default:
+		return w.baseDelay + maxQueueDelay
 	}
-	return w.baseDelay + maxQueueDelay
 }
 
 // getHoldTime returns the age at which a stored permit leaves without its decision, which may await an absent lineage.
-func (w *window) getHoldTime() time.Duration { return 2 * (w.baseDelay + maxQueueDelay) }
+func (w *window) getHoldTime() time.Duration { return 2 * (w.baseDelay + maxStorageQueueDelay) }
 
 // recordPermit takes a permit that has left the window. wasLimited means that it had waited for the window.
 func (w *window) recordPermit(delay time.Duration, cost int, wasLimited bool) {
@@ -115,7 +122,8 @@ func (w *window) recordPermit(delay time.Duration, cost int, wasLimited bool) {
 	case !w.isLimiting():
 	case delay > maxDelay:
 		gain = -min(max(float64(delay-maxDelay)/float64(delay), minDecrease), maxDecrease)
-	case wasLimited:
+	case wasLimited && w.delay <= maxDelay:
+		delay = max(delay, w.delay) // The proposals that avoid the slowest readers must not outweigh the others.
 		threshold := min(w.getQueueThreshold(), maxDelay)
 		gain = min(max(3*float64(threshold-delay)/float64(threshold), 0), 1)
 		if !w.hasSteadyClients || gain > 0 {
@@ -197,7 +205,8 @@ func (w *window) updateDelays(sample windowSample) {
 	if w.minSizeTime += sample.interval; w.size >= w.minSize+1 || w.delay <= w.getMaxDelay() {
 		w.minSizeTime = 0
 	} else if w.minSizeTime > max(3*w.delay, time.Second) {
-		w.baseDelay = w.delay
+		// The smallest window may cause a queue too, so a larger one may add only half of the tolerated one.
+		w.baseDelay = w.delay - min((w.getMaxDelay()-w.baseDelay)/2, w.delay/2)
 	}
 	if sample.pauseTime >= minPauseTime {
 		w.baseDelay = max(w.baseDelay, 2*sample.pauseTime)

@@ -171,7 +171,7 @@ func TestCostlyProposalsTakeMoreOfTheWindow(t *testing.T) {
 	loads := []modelLoad{
 		{team: "plain", rate: 1000, clientCount: 1}, {team: "costly", rate: 1000, clientCount: 1, evaluationBytes: 3 * costUnitBytes},
 	}
-	m.run(8*time.Second, loads...)
+	m.run(10*time.Second, loads...)
 	results := m.run(10*time.Second, loads...)
 	if t.Log(results); len(results["costly"].latencies) > len(results["plain"].latencies) {
 		t.Errorf("the costly client has %v, expected fewer than the other's %v", results["costly"], results["plain"])
