@@ -35,19 +35,26 @@ func MatchesClient(pattern, name string) bool {
 // ListGroupMembers returns the names of the registered clients that belong to group.
 func (l *Log) ListGroupMembers(group *pb.ClientGroup) (names []string) {
 	for _, client := range l.Configuration.GetClients() {
-		if slices.ContainsFunc(group.GetClients(), func(pattern string) bool { return MatchesClient(pattern, client.GetName()) }) {
+		if slices.ContainsFunc(
+			group.GetClients(),
+			func(pattern string) bool { return MatchesClient(pattern, client.GetName()) },
+		) {
 			names = append(names, client.GetName())
 		}
 	}
 	return names
 }
 
-// validateClientGroups compares the patterns, and not the clients, so that no later registration can make them ambiguous.
+// validateClientGroups compares the patterns, and not the clients, so that no later registration can make them
+// ambiguous.
 func validateClientGroups(groups []*pb.ClientGroup) error {
 	patternCount := 0
 	for index, group := range groups {
 		if patternCount += len(group.GetClients()); patternCount > MaxGroupPatterns {
-			return fmt.Errorf("the client groups have over %d elements of clients; use prefixes such as \"team-a-*\"", MaxGroupPatterns)
+			return fmt.Errorf(
+				"the client groups have over %d elements of clients; use prefixes such as \"team-a-*\"",
+				MaxGroupPatterns,
+			)
 		}
 		if err := validateClientGroup(group, groups[:index]); err != nil {
 			return fmt.Errorf("client group %.*q: %w", MaxNameLength, group.GetName(), err)

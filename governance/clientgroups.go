@@ -19,7 +19,8 @@ func checkGroupMembers(previous, log *genesis.Log, group *pb.ClientGroup) error 
 	}
 	for _, pattern := range group.GetClients() {
 		isMember := func(client *pb.Client) bool { return genesis.MatchesClient(pattern, client.GetName()) }
-		if !slices.Contains(earlierPatterns, pattern) && !slices.ContainsFunc(log.Configuration.GetClients(), isMember) {
+		if !slices.Contains(earlierPatterns, pattern) &&
+			!slices.ContainsFunc(log.Configuration.GetClients(), isMember) {
 			return fmt.Errorf("client group %q has %q, which matches no registered client", group.GetName(), pattern)
 		}
 	}

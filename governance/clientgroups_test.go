@@ -24,7 +24,11 @@ func removeGroup(name string) *pb.Operation {
 func newStateWithGroup(fixture *genesistest.Fixture) governance.State {
 	var operations []*pb.Operation
 	for _, name := range []string{"team-a-1", "team-a-2", "team-b"} {
-		client := &pb.Client{Name: name, PublicKey: genesistest.DeriveKey(name).GetPublicKey(), Roles: []pb.Role{pb.Role_ROLE_PROPOSER}}
+		client := &pb.Client{
+			Name:      name,
+			PublicKey: genesistest.DeriveKey(name).GetPublicKey(),
+			Roles:     []pb.Role{pb.Role_ROLE_PROPOSER},
+		}
 		operations = append(operations, &pb.Operation{Body: &pb.Operation_RegisterClient{RegisterClient: client}})
 	}
 	state := governance.State{Log: fixture.Log}
@@ -60,10 +64,16 @@ func TestClientGroupOutlivesItsClientsUntilItIsRemoved(t *testing.T) {
 		t.Errorf("the members are %q, expected the two clients of team-a", members)
 	}
 	for _, name := range []string{"team-a-1", "team-a-2"} {
-		state = require.Value(state.ApplyOperations(&pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: name}}))
+		state = require.Value(
+			state.ApplyOperations(&pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: name}}),
+		)
 	}
 	state = require.Value(state.ApplyOperations(setGroup("a", 5, 0, "team-a-*")))
-	if groups := require.Value(state.ApplyOperations(removeGroup("a"))).Log.Configuration.GetClientGroups(); len(groups) > 0 {
+	if groups := require.Value(
+		state.ApplyOperations(removeGroup("a")),
+	).Log.Configuration.GetClientGroups(); len(
+		groups,
+	) > 0 {
 		t.Errorf("the groups are %v after the removal, expected none", groups)
 	}
 }

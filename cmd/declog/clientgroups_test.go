@@ -16,7 +16,11 @@ import (
 func TestOperatorsSetAClientGroupAndSeeItInTheStatus(t *testing.T) {
 	t.Parallel()
 	require.SkipIfShort(t)
-	judges, executable := require.Value(scenario.Load("testdata/error-free-judges.toml")), require.Value(exec.LookPath("declog"))
+	judges, executable := require.Value(
+		scenario.Load("testdata/error-free-judges.toml"),
+	), require.Value(
+		exec.LookPath("declog"),
+	)
 	deployment := require.Value(devnet.Create(t.Context(), devnet.Options{
 		Directory: t.TempDir(), ValidatorCount: 4, LoadClientCount: 2, Scenario: judges,
 	}))
@@ -37,13 +41,23 @@ func TestOperatorsSetAClientGroupAndSeeItInTheStatus(t *testing.T) {
 		return runCommand(arguments...)
 	}
 
-	if output, err := applyGroup(`{"name": "batch", "clients": ["laod-*"]}`); err == nil || !strings.Contains(output, "matches no registered client") {
+	if output, err := applyGroup(
+		`{"name": "batch", "clients": ["laod-*"]}`,
+	); err == nil ||
+		!strings.Contains(output, "matches no registered client") {
 		t.Errorf("a misspelled prefix gives %q and %v, expected a refusal that names the cause", output, err)
 	}
-	require.Value(applyGroup("\ufeff{\"name\": \"batch\",\r\n \"clients\": [\"load-*\"], \"max_rate\": 50, \"priority\": 2} \r\n"))
+	require.Value(
+		applyGroup(
+			"\ufeff{\"name\": \"batch\",\r\n \"clients\": [\"load-*\"], \"max_rate\": 50, \"priority\": 2} \r\n",
+		),
+	)
 	require.Value(runCommand("submit", filepath.Join(deployment.Directory, "examples", "commit.json")))
 	// The exit code depends on the validators' readiness.
-	if output, _ := runCommand("status"); !regexp.MustCompile(`\nbatch +2 +2 +1 +50 +0\.0 +0 +0\.0\n`).MatchString(output) {
+	if output, _ := runCommand(
+		"status",
+	); !regexp.MustCompile(`\nbatch +2 +2 +1 +50 +0\.0 +0 +0\.0\n`).
+		MatchString(output) {
 		t.Errorf("status printed %q, expected the group with 2 clients, priority 2, weight 1 and the limit 50", output)
 	}
 }

@@ -38,7 +38,9 @@ func (s *simulation) startFlood(perSecond int, duration time.Duration) {
 
 func TestFloodAtMostDoublesTheLatencyOfAPriorityGroup(t *testing.T) {
 	runOverloadScenario(t, committee{validatorCount: 4, hasFloodingClient: true}, nil, func(d *loadDriver) {
-		d.setClientGroup(&pb.ClientGroup{Name: "incident", Clients: []string{genesistest.ClientName}, Weight: 1, Priority: 1})
+		d.setClientGroup(
+			&pb.ClientGroup{Name: "incident", Clients: []string{genesistest.ClientName}, Weight: 1, Priority: 1},
+		)
 		d.limitResources(slowCPUs)
 		normal, logSize := d.offerLoad(10, 3*time.Second), d.nodes[0].process.store.GetLogSize()
 		d.startFlood(5*slowCPUCapacity, 8*time.Second)
@@ -56,7 +58,9 @@ func TestFloodAtMostDoublesTheLatencyOfAPriorityGroup(t *testing.T) {
 func TestRateLimitOfAGroupHoldsAcrossIngresses(t *testing.T) {
 	const maxRate = 20
 	runOverloadScenario(t, committee{validatorCount: 4}, nil, func(d *loadDriver) {
-		d.setClientGroup(&pb.ClientGroup{Name: "batch", Clients: []string{genesistest.ClientName}, Weight: 1, MaxRate: maxRate})
+		d.setClientGroup(
+			&pb.ClientGroup{Name: "batch", Clients: []string{genesistest.ClientName}, Weight: 1, MaxRate: maxRate},
+		)
 		d.offerLoad(5*maxRate, 5*time.Second)
 		if rate := d.offerLoad(5*maxRate, 8*time.Second).rate; rate < 0.9*maxRate || rate > 1.1*maxRate {
 			d.failf("%.1f proposals per second were decided, expected %d", rate, maxRate)

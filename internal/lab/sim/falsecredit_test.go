@@ -32,20 +32,26 @@ func (s *simulation) forgeCredits(credit *pb.Credit, liars ...*node) {
 	}
 }
 
-// The liars claim unlimited credit and instant judges, and never vote. Their lineage's other members decide 5 proposals per second.
+// The liars claim unlimited credit and instant judges, and never vote. Their lineage's other members decide 5 proposals
+// per second.
 func TestFalseCreditsCannotFloodTheCluster(t *testing.T) {
 	const capacity = 5
-	runOverloadScenario(t, committee{validatorCount: 8, byzantineCount: 1, lineageCount: 2}, func(p *process, config *replica.Config) {
-		if p.index == 1 {
-			config.Judge = func(*justification.Case, func(judge.Judgment, error)) {}
-		} else if p.index%2 == 1 {
-			p.judgeLatency, config.GetJudgeConcurrency = 500*time.Millisecond, func(string) int { return 2 }
-		}
-	}, func(d *loadDriver) {
-		d.forgeCredits(&pb.Credit{MaxPending: math.MaxUint32}, d.nodes[1])
-		d.offerLoad(5*capacity, 20*time.Second)
-		d.requireService(d.offerLoad(5*capacity, 10*time.Second), minGoodput*capacity, 10*time.Second)
-	})
+	runOverloadScenario(
+		t,
+		committee{validatorCount: 8, byzantineCount: 1, lineageCount: 2},
+		func(p *process, config *replica.Config) {
+			if p.index == 1 {
+				config.Judge = func(*justification.Case, func(judge.Judgment, error)) {}
+			} else if p.index%2 == 1 {
+				p.judgeLatency, config.GetJudgeConcurrency = 500*time.Millisecond, func(string) int { return 2 }
+			}
+		},
+		func(d *loadDriver) {
+			d.forgeCredits(&pb.Credit{MaxPending: math.MaxUint32}, d.nodes[1])
+			d.offerLoad(5*capacity, 20*time.Second)
+			d.requireService(d.offerLoad(5*capacity, 10*time.Second), minGoodput*capacity, 10*time.Second)
+		},
+	)
 }
 
 func TestFalseCreditsCannotCloseAdmission(t *testing.T) {

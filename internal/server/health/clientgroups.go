@@ -28,15 +28,24 @@ func (c *Cluster) listClientGroups() []ClientGroupStatus {
 	for _, group := range log.Configuration.GetClientGroups() {
 		findUsage := func(status *pb.GetStatusResponse) *pb.ClientGroupStatus {
 			usages := status.GetClientGroups()
-			if index := slices.IndexFunc(usages, func(usage *pb.ClientGroupStatus) bool { return usage.GetName() == group.GetName() }); index >= 0 {
+			if index := slices.IndexFunc(
+				usages,
+				func(usage *pb.ClientGroupStatus) bool { return usage.GetName() == group.GetName() },
+			); index >= 0 {
 				return usages[index]
 			}
 			return nil
 		}
 		status := ClientGroupStatus{
-			Name: group.GetName(), ClientCount: len(log.ListGroupMembers(group)), Weight: group.GetWeight(),
-			Priority: group.GetPriority(), MaxRate: group.GetMaxRate(),
-			Rate: sanitizeRate(findUsage(c.Reference).GetRate()), PendingProposals: findUsage(c.Reference).GetPendingProposals(),
+			Name:        group.GetName(),
+			ClientCount: len(log.ListGroupMembers(group)),
+			Weight:      group.GetWeight(),
+			Priority:    group.GetPriority(),
+			MaxRate:     group.GetMaxRate(),
+			Rate: sanitizeRate(
+				findUsage(c.Reference).GetRate(),
+			),
+			PendingProposals: findUsage(c.Reference).GetPendingProposals(),
 		}
 		for _, endpoint := range c.Endpoints {
 			status.RefusalRate += sanitizeRate(findUsage(endpoint.Status).GetRefusalRate())

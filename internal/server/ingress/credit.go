@@ -16,14 +16,21 @@ func (in *Ingress) TakeCredit() *pb.Credit {
 
 // computeCredit returns max_pending of pb.Credit. It assumes that this validator judges every further proposal.
 func (m *loadMonitor) computeCredit(interval time.Duration) uint32 {
-	freeCount := min(m.config.Voter.CountFreeSlots(), m.backlog.CountFreeSlots(m.config.Voter.TakeMissingEvidence(), interval))
+	freeCount := min(
+		m.config.Voter.CountFreeSlots(),
+		m.backlog.CountFreeSlots(m.config.Voter.TakeMissingEvidence(), interval),
+	)
 	return uint32(min(max(len(m.pending.attempts)+freeCount, 0), math.MaxInt32))
 }
 
-// evaluateCredits returns the number of pending proposals up to which validators with capacity can commit in every domain.
+// evaluateCredits returns the number of pending proposals up to which validators with capacity can commit in every
+// domain.
 func (m *loadMonitor) evaluateCredits() int {
 	limit, log := math.MaxInt32, m.config.Speculative.GetGovernance().Log
-	excluded := validatorset.NewRange(len(log.Validators)).Subtract(m.config.Speculative.GetResponsive()).Union(m.config.Speculative.GetUnusable()).Union(log.Quarantined)
+	excluded := validatorset.NewRange(len(log.Validators)).
+		Subtract(m.config.Speculative.GetResponsive()).
+		Union(m.config.Speculative.GetUnusable()).
+		Union(log.Quarantined)
 	for _, domain := range log.ListDomains() {
 		if domain.Rule == nil && !domain.IsObserved {
 			continue
@@ -33,7 +40,9 @@ func (m *loadMonitor) evaluateCredits() int {
 			if domain.IsObserved {
 				return voters.Count() >= log.Committee.GetQuorumSize()
 			}
-			return domain.Rule.EvaluateTally(policy.Tally{Endorsers: voters, Outstanding: others, WaivedLineage: waivedLineage}).Outcome == pb.Outcome_OUTCOME_COMMITTED
+			return domain.Rule.EvaluateTally(
+				policy.Tally{Endorsers: voters, Outstanding: others, WaivedLineage: waivedLineage},
+			).Outcome == pb.Outcome_OUTCOME_COMMITTED
 		}
 		limit = min(limit, m.credits.GetMaxPending(log.ByzantineCount, excluded, canCommit))
 	}

@@ -9,7 +9,10 @@ import (
 func (in *Ingress) ListClientGroups() (statuses []*pb.ClientGroupStatus) {
 	for _, group := range in.monitor.controller.ListGroups() {
 		statuses = append(statuses, &pb.ClientGroupStatus{
-			Name: group.Name, Rate: group.Rate, PendingProposals: uint64(group.PendingCount), RefusalRate: group.RefusalRate,
+			Name:             group.Name,
+			Rate:             group.Rate,
+			PendingProposals: uint64(group.PendingCount),
+			RefusalRate:      group.RefusalRate,
 		})
 	}
 	return statuses

@@ -19,10 +19,12 @@ const shardOverheadBytes = 512
 
 const defaultCoreCount = 4
 
-// maxBlockGap bounds what the time between two blocks adds to a pause, because a stall of the ordering is no lasting delay.
+// maxBlockGap bounds what the time between two blocks adds to a pause, because a stall of the ordering is no lasting
+// delay.
 const maxBlockGap = 200 * time.Millisecond
 
-// loadMonitor connects the state machines of package load to the ledger. Its work follows the blocks, never the backlog.
+// loadMonitor connects the state machines of package load to the ledger. Its work follows the blocks, never the
+// backlog.
 type loadMonitor struct {
 	config     Config
 	controller *load.Controller
@@ -48,12 +50,20 @@ type loadMonitor struct {
 func newLoadMonitor(config Config) *loadMonitor {
 	validatorCount := len(config.Log.Validators)
 	m := &loadMonitor{
-		config: config, credits: load.NewCredits(config.Self, validatorCount), steering: load.NewSteering(config.Log.Leaders),
-		pending: pendingAttempts{attempts: map[signing.Digest]pendingAttempt{}}, sampledAt: config.GetElapsed(),
-		largeAttemptTimes: map[int]time.Duration{}, voteDelays: map[signing.Digest]time.Duration{},
+		config:            config,
+		credits:           load.NewCredits(config.Self, validatorCount),
+		steering:          load.NewSteering(config.Log.Leaders),
+		pending:           pendingAttempts{attempts: map[signing.Digest]pendingAttempt{}},
+		sampledAt:         config.GetElapsed(),
+		largeAttemptTimes: map[int]time.Duration{},
+		voteDelays:        map[signing.Digest]time.Duration{},
 		controller: load.NewController(load.ControllerConfig{
-			MemoryBytes: config.MemoryBytes, CoreCount: cmp.Or(config.CoreCount, defaultCoreCount), ValidatorCount: validatorCount,
-			IsRestart: config.IsRestart, Seed: uint64(config.Self), GetElapsed: config.Scheduler.GetElapsed,
+			MemoryBytes:    config.MemoryBytes,
+			CoreCount:      cmp.Or(config.CoreCount, defaultCoreCount),
+			ValidatorCount: validatorCount,
+			IsRestart:      config.IsRestart,
+			Seed:           uint64(config.Self),
+			GetElapsed:     config.Scheduler.GetElapsed,
 		}),
 	}
 	m.adoptLedger()
@@ -73,12 +83,14 @@ func (m *loadMonitor) handleFinalized(batch *ledger.Batch, result *ledger.Result
 	gap := min(now-m.lastBlockAt, maxBlockGap)
 	m.lastBlockAt, m.storagePause, m.decisionPause = now, m.storagePause+gap, m.decisionPause+gap
 	for _, included := range batch.Ballots {
-		if body := included.Ballot; included.IsValid && body.GetCredit() != nil && int(body.GetValidator()) != m.config.Self {
+		if body := included.Ballot; included.IsValid && body.GetCredit() != nil &&
+			int(body.GetValidator()) != m.config.Self {
 			m.credits.RecordBallot(int(body.GetValidator()), body.GetSequence(), body.GetCredit(), now)
 		}
 	}
 	for _, attempt := range batch.Attempts {
-		if attempt.Attempt.GetEncoding().GetPackedSize() >= load.MinLargeBundleBytes && attempt.Ingress < len(m.config.Log.Validators) {
+		if attempt.Attempt.GetEncoding().GetPackedSize() >= load.MinLargeBundleBytes &&
+			attempt.Ingress < len(m.config.Log.Validators) {
 			m.largeAttemptTimes[attempt.Ingress] = now
 		}
 	}
@@ -115,7 +127,9 @@ func (m *loadMonitor) recordProposals(result *ledger.Result, now time.Duration) 
 		if decidedClients = append(decidedClients, client); !wasPending { // This block has also stored it.
 			storedClients = append(storedClients, client)
 		}
-		m.sample.ClusterPackedBytes, m.decisionPause = m.sample.ClusterPackedBytes+decision.GetEncoding().GetPackedSize(), 0
+		m.sample.ClusterPackedBytes, m.decisionPause = m.sample.ClusterPackedBytes+decision.GetEncoding().
+			GetPackedSize(),
+			0
 		if decision.GetOutcome() != pb.Outcome_OUTCOME_ESCALATED { // An escalation may have waited for a timeout.
 			m.sample.VoteDelays = append(m.sample.VoteDelays, voteDelay)
 		}
@@ -131,10 +145,15 @@ func (m *loadMonitor) addPending(attempt *ledger.Attempt) {
 	packedSize := attempt.Header.GetEncoding().GetPackedSize()
 	contentSize, isHeld := m.config.Evidence.GetContentSize(attempt.ID)
 	m.pending.addAttempt(attempt.ID, pendingAttempt{
-		client: getClient(attempt.Header), domain: string(attempt.Header.GetPolicyDigest()), proposalID: attempt.ProposalID,
-		storedAt: m.config.GetElapsed(), bundleBytes: int64(max(packedSize, contentSize)),
-		diskBytes: int64(packedSize)/int64(m.config.Log.Committee.GetFaultTolerance()+1) + shardOverheadBytes,
-		isOwn:     attempt.GetIngresses().Contains(m.config.Self),
+		client: getClient(
+			attempt.Header,
+		),
+		domain:      string(attempt.Header.GetPolicyDigest()),
+		proposalID:  attempt.ProposalID,
+		storedAt:    m.config.GetElapsed(),
+		bundleBytes: int64(max(packedSize, contentSize)),
+		diskBytes:   int64(packedSize)/int64(m.config.Log.Committee.GetFaultTolerance()+1) + shardOverheadBytes,
+		isOwn:       attempt.GetIngresses().Contains(m.config.Self),
 	}, isHeld)
 }
 
@@ -158,7 +177,9 @@ func (m *loadMonitor) adoptLedger() {
 func (m *loadMonitor) updateLimits() {
 	now, sample, faultyCount := m.config.GetElapsed(), m.sample, m.config.Log.ByzantineCount
 	sample.Interval, sample.PendingCount = max(now-m.sampledAt, time.Millisecond), len(m.pending.attempts)
-	sample.IsClusterOverloaded, sample.JudgeTime = m.credits.CountOverloaded() > faultyCount, m.credits.GetJudgeTime(faultyCount)
+	sample.IsClusterOverloaded, sample.JudgeTime = m.credits.CountOverloaded() > faultyCount, m.credits.GetJudgeTime(
+		faultyCount,
+	)
 	m.config.Panels.SetJudgeTime(sample.JudgeTime)
 	if now/time.Second != m.sampledAt/time.Second && m.config.GetRoundTrip != nil {
 		m.updateDistances()
@@ -167,7 +188,10 @@ func (m *loadMonitor) updateLimits() {
 	m.pending.updateSizes(now, m.config.Evidence.GetContentSize)
 	m.controller.RecordBlock(m.pending.takeChanges(), nil)
 
-	credit := &pb.Credit{MaxPending: m.computeCredit(sample.Interval), JudgeTimeMs: uint32(m.config.Voter.GetJudgeTime().Milliseconds())}
+	credit := &pb.Credit{
+		MaxPending:  m.computeCredit(sample.Interval),
+		JudgeTimeMs: uint32(m.config.Voter.GetJudgeTime().Milliseconds()),
+	}
 	status := m.controller.Update(m.buildConditions(sample))
 	credit.StorageDelayMs, credit.Overloaded = uint32(status.StorageDelay.Milliseconds()), status.IsOverloaded
 	// A closed cluster has no blocks that would carry the credit which opens it.
@@ -190,11 +214,17 @@ func (m *loadMonitor) updateDistances() {
 
 func (m *loadMonitor) buildConditions(sample load.Sample) load.Conditions {
 	now, parameters := m.config.GetElapsed(), m.config.Speculative.GetGovernance().Log.Parameters
-	maps.DeleteFunc(m.largeAttemptTimes, func(_ int, seenAt time.Duration) bool { return now-seenAt > load.TransferIdleTimeout })
+	maps.DeleteFunc(
+		m.largeAttemptTimes,
+		func(_ int, seenAt time.Duration) bool { return now-seenAt > load.TransferIdleTimeout },
+	)
 	return load.Conditions{
 		MaxPending: min(m.evaluateCredits(), m.votes.Update(sample)), MaxOwn: int(parameters.GetMaxPendingPerIngress()),
 		Transfers: load.TransferLimits{
-			TargetDelay: load.GetTargetTransferDelay(parameters.GetEvidenceTimeoutMs()), IngressCount: len(m.largeAttemptTimes),
+			TargetDelay: load.GetTargetTransferDelay(
+				parameters.GetEvidenceTimeoutMs(),
+			),
+			IngressCount: len(m.largeAttemptTimes),
 		},
 		IngressCount: len(m.credits.ListStorageDelays()),
 		RoundTrip:    m.roundTrip, StallTime: m.config.Finalized.GetStallDuration(), JudgeTime: sample.JudgeTime,
@@ -214,7 +244,10 @@ func (m *loadMonitor) updateHint(sample load.Sample, storageDelay time.Duration)
 	storageDelay = cmp.Or(storageDelay, m.credits.GetMedianStorageDelay(log.ByzantineCount))
 	hint := &pb.IngressHint{Epoch: log.GetEpoch(), StorageDelayMs: uint32(storageDelay.Milliseconds())}
 	// A quarter of the validators absorbs a sudden peak until the hints follow it.
-	minCount := max(len(log.Validators)/4, 3*sample.PendingCount/int(state.GetGovernance().Log.Parameters.GetMaxPendingPerIngress()))
+	minCount := max(
+		len(log.Validators)/4,
+		3*sample.PendingCount/int(state.GetGovernance().Log.Parameters.GetMaxPendingPerIngress()),
+	)
 	if m.config.CoreCount == 1 { // Few such ingresses would fall behind as readers. See journal/decisions/validator-capacity.md.
 		minCount = max(minCount, 3*len(log.Validators)/4)
 	}

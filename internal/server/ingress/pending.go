@@ -16,7 +16,8 @@ type pendingAttempt struct {
 	client, domain string
 	proposalID     signing.Digest
 	storedAt       time.Duration
-	// bundleBytes is the packed size, or the uncompressed size if that is known and larger. Readers hold the latter until they vote.
+	// bundleBytes is the packed size, or the uncompressed size if that is known and larger. Readers hold the latter
+	// until they vote.
 	bundleBytes int64
 	// diskBytes is what the attempt takes of the hot window until it is decided.
 	diskBytes int64
@@ -24,7 +25,8 @@ type pendingAttempt struct {
 	isOwn bool
 }
 
-// pendingAttempts holds the cluster's available attempts. No faulty ingress can add one without a client's signature and evidence.
+// pendingAttempts holds the cluster's available attempts. No faulty ingress can add one without a client's signature
+// and evidence.
 type pendingAttempts struct {
 	attempts    map[signing.Digest]pendingAttempt
 	diskBacklog load.DiskBacklog

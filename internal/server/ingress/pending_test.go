@@ -42,6 +42,10 @@ func TestSizeOfAnAbsentBundleIsNotPolledAfterTheTimeout(t *testing.T) {
 	pending := newPendingAttempt(signing.Digest{1}, 1000)
 	pending.updateSizes(contentSizeTimeout+1, getUnknownSize)
 	if len(pending.unsizedIDs) != 0 || pending.attempts[signing.Digest{1}].bundleBytes != 1000 {
-		t.Errorf("len(unsizedIDs) = %d and bundleBytes = %d, expected 0 and 1000", len(pending.unsizedIDs), pending.attempts[signing.Digest{1}].bundleBytes)
+		t.Errorf(
+			"len(unsizedIDs) = %d and bundleBytes = %d, expected 0 and 1000",
+			len(pending.unsizedIDs),
+			pending.attempts[signing.Digest{1}].bundleBytes,
+		)
 	}
 }

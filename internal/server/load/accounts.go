@@ -6,9 +6,11 @@ import (
 )
 
 const (
-	// Each permit that waits and each recent refusal adds backlogPenalty to a score, for at most maxBacklogCount of them.
+	// Each permit that waits and each recent refusal adds backlogPenalty to a score, for at most maxBacklogCount of
+	// them.
 	backlogPenalty, maxBacklogCount = 4, 8
-	// An account that is served at most usualHeadroom times its usual count has the fraction usualDiscount taken off its score.
+	// An account that is served at most usualHeadroom times its usual count has the fraction usualDiscount taken off
+	// its score.
 	usualHeadroom, usualDiscount = 1.5, 0.875
 	// In each second of an overload, the usual usage is multiplied by usualDecay.
 	usualDecay = 0.98
@@ -16,14 +18,16 @@ const (
 
 // usage is what one client, one group or all clients hold.
 type usage struct {
-	// These count proposals in the whole cluster, because the local ones would not show a client that floods many ingresses.
-	// recentCount is the number of decisions, and decays. ownPendingCount is this validator's part of pendingCount.
+	// These count proposals in the whole cluster, because the local ones would not show a client that floods many
+	// ingresses. recentCount is the number of decisions, and decays. ownPendingCount is this validator's part of
+	// pendingCount.
 	recentCount, pendingCount, ownPendingCount int
 	// refusalCount counts the refusals of this ingress, and decays.
 	refusalCount int
 	// permitCounts is indexed by permitState.
 	permitCounts [permitReleased]int
-	// These are the sizes in memory of the large bundles that await votes, that have permits, and whose permits have started.
+	// These are the sizes in memory of the large bundles that await votes, that have permits, and whose permits have
+	// started.
 	pendingBytes, permitBytes, startedBytes int64
 }
 
@@ -54,7 +58,8 @@ type account struct {
 	usage
 	// usualCount is the result of countServed before an overload. It is 0 for a group, whose weight alone counts.
 	usualCount float64
-	// extraCost is the mean cost of the recent permits beyond 1. Other ingresses cannot tell it, and probably see the same.
+	// extraCost is the mean cost of the recent permits beyond 1. Other ingresses cannot tell it, and probably see the
+	// same.
 	extraCost float64
 	// group is nil for a group, and for a client outside all groups, which competes like a group of weight 1.
 	group *group
@@ -68,7 +73,8 @@ func (a *account) computeScore(weight int) float64 {
 	served := float64(a.countServed() + 1)
 	backlogCount := min(max(a.permitCounts[permitWaiting]-1, 0)+a.refusalCount, maxBacklogCount)
 	usualFraction := min(usualHeadroom*a.usualCount/served, 1)
-	return (served*(1+a.extraCost)/float64(weight) + float64(backlogPenalty*backlogCount)) * (1 - usualDiscount*usualFraction)
+	score := served*(1+a.extraCost)/float64(weight) + float64(backlogPenalty*backlogCount)
+	return score * (1 - usualDiscount*usualFraction)
 }
 
 func (a *account) recordCost(cost int) {
@@ -121,9 +127,9 @@ func (c *Controller) addUsage(client *account, change usage) {
 	}
 }
 
-// sumCapped returns the total if no other group or lone client had more than its weighted share beside one above the count
-// of own. Admitting while that is below a limit shares the limit max-min fairly, also within own's group.
-// It leaves out the groups of a lower priority.
+// sumCapped returns the total if no other group or lone client had more than its weighted share beside one above the
+// count of own. Admitting while that is below a limit shares the limit max-min fairly, also within own's group. It
+// leaves out the groups of a lower priority.
 func (c *Controller) sumCapped(own *account, getCount func(*usage) int) int {
 	priority, maxClientCount := 0, getCount(&own.usage)+1
 	sum, maxShare := 0, float64(maxClientCount)
@@ -172,7 +178,10 @@ func (c *Controller) RecordBlock(changes []PendingChange, decidedClients []strin
 	defer c.mutex.Unlock()
 	for _, change := range changes {
 		client := c.getAccount(change.Client)
-		added := usage{pendingCount: change.Count, pendingBytes: int64(change.Count) * getLargeBytes(change.BundleBytes)}
+		added := usage{
+			pendingCount: change.Count,
+			pendingBytes: int64(change.Count) * getLargeBytes(change.BundleBytes),
+		}
 		if change.IsOwn {
 			added.ownPendingCount = change.Count
 		}
@@ -203,10 +212,14 @@ func (c *Controller) decayUsage(isOverloaded bool) {
 		} else {
 			client.usualCount += (float64(client.countServed()) - client.usualCount) / 3
 		}
-		if usualSum += client.usualCount; float64(client.countServed()) <= 2*client.usualCount && client.refusalCount == 0 {
+		if usualSum += client.usualCount; float64(client.countServed()) <= 2*client.usualCount &&
+			client.refusalCount == 0 {
 			steadySum += client.usualCount
 		}
-		c.addUsage(client, usage{recentCount: -(client.recentCount + 1) / 2, refusalCount: -(client.refusalCount + 1) / 2})
+		c.addUsage(
+			client,
+			usage{recentCount: -(client.recentCount + 1) / 2, refusalCount: -(client.refusalCount + 1) / 2},
+		)
 		return client.usage == usage{}
 	})
 	c.hasSteadyClients = steadySum > usualSum/2

@@ -11,8 +11,9 @@ import (
 
 const blockInterval = 5 * time.Millisecond
 
-// clusterModel connects the controllers of several ingresses to one queue with a fixed capacity. A proposal is stored half of
-// baseDelay after its start, then passes the queue, which no storage delay shows, and then awaits its judges and the other half.
+// clusterModel connects the controllers of several ingresses to one queue with a fixed capacity. A proposal is stored
+// half of baseDelay after its start, then passes the queue, which no storage delay shows, and then awaits its judges
+// and the other half.
 type clusterModel struct {
 	controllers []*Controller
 	random      *rand.Rand
@@ -108,7 +109,14 @@ func (m *clusterModel) submit(team, client string, ingress int, evaluationBytes 
 		m.changes, m.stored = append(m.changes, PendingChange{Client: client, Count: 1}), append(m.stored, client)
 		permit.RecordStorage()
 		m.pendingCount++
-		m.busyUntil = max(m.busyUntil, m.now) + time.Duration(computeCost(evaluationBytes))*time.Second/time.Duration(m.capacity)
+		m.busyUntil = max(
+			m.busyUntil,
+			m.now,
+		) + time.Duration(
+			computeCost(evaluationBytes),
+		)*time.Second/time.Duration(
+			m.capacity,
+		)
 		m.runAfter(m.busyUntil-m.now+m.judgeTime+m.baseDelay/2, decide)
 	}
 	err := controller.CheckSubmission(client, 0, NoTimeout)
@@ -179,8 +187,13 @@ func (m *clusterModel) finalizeBlock() {
 
 func (m *clusterModel) updateControllers() {
 	conditions := Conditions{
-		MaxPending: m.maxPending, IngressCount: len(m.controllers), JudgeTime: min(m.judgeTime, m.now/2), RoundTrip: m.roundTrip,
-		StallTime: m.now - m.lastBlockAt, StoragePause: m.storagePause, DecisionPause: m.decisionPause,
+		MaxPending:          m.maxPending,
+		IngressCount:        len(m.controllers),
+		JudgeTime:           min(m.judgeTime, m.now/2),
+		RoundTrip:           m.roundTrip,
+		StallTime:           m.now - m.lastBlockAt,
+		StoragePause:        m.storagePause,
+		DecisionPause:       m.decisionPause,
 		IsClusterOverloaded: slices.ContainsFunc(m.statuses, func(status Status) bool { return status.IsOverloaded }),
 	}
 	for index, controller := range m.controllers {

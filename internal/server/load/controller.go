@@ -17,12 +17,15 @@ const (
 	minRetryDelay, maxRetryDelay = 250 * time.Millisecond, time.Second
 	// maxQuickJudgeTime bounds the judges' time that permits wait for.
 	maxQuickJudgeTime = 250 * time.Millisecond
-	// ownShareFactor is the multiple of the unused part of MaxOwn that one client may hold. A lone client gets four fifths.
+	// ownShareFactor is the multiple of the unused part of MaxOwn that one client may hold. A lone client gets four
+	// fifths.
 	ownShareFactor = 4
-	// These are the ratios of the memory budget to this validator's large bundles that await storage, and to the cluster's
-	// large bundles that await votes. Until it is stored, a bundle exists in several copies, also at every peer.
+	// These are the ratios of the memory budget to this validator's large bundles that await storage, and to the
+	// cluster's large bundles that await votes. Until it is stored, a bundle exists in several copies, also at every
+	// peer.
 	unstoredMemoryDivisor, pendingMemoryDivisor = 32, 3
-	// uploadMemoryFactor is the multiple of its size that a bundle takes at its ingress, with garbage and its peers' concurrent pushes.
+	// uploadMemoryFactor is the multiple of its size that a bundle takes at its ingress, with garbage and its peers'
+	// concurrent pushes.
 	uploadMemoryFactor = 14
 	// maxUnstoredLargeBytes leaves half of the ingress's limit to small bundles.
 	maxUnstoredLargeBytes = 32 << 20
@@ -64,7 +67,8 @@ type Conditions struct {
 	StallTime time.Duration
 	// JudgeTime is the duration of a call of the slowest judges.
 	JudgeTime time.Duration
-	// These are the times for which the cluster has finalized blocks without storing a proposal, and without deciding one.
+	// These are the times for which the cluster has finalized blocks without storing a proposal, and without deciding
+	// one.
 	StoragePause, DecisionPause time.Duration
 	// StorageDelay is that of the other ingresses, or 0.
 	StorageDelay time.Duration
@@ -101,10 +105,12 @@ type ControllerConfig struct {
 //
 // Invariants:
 //
-//  1. total is the sum of clients, each group the sum of its clients, and load the cost of the permits that have started.
+//  1. total is the sum of clients, each group the sum of its clients, and load the cost of the permits that have
+//     started.
 //  2. waiting holds exactly the permits in the state permitWaiting. started may still hold released ones until Update.
 //  3. At most maxPreparingCount permits are preparing, and one fewer of one client.
-//  4. After startPermitsAndUnlock, no waiting permit could start. One that a change of usage enables starts by the next Update.
+//  4. After startPermitsAndUnlock, no waiting permit could start. One that a change of usage enables starts by the next
+//     Update.
 type Controller struct {
 	config            ControllerConfig
 	maxPreparingCount int
@@ -117,7 +123,8 @@ type Controller struct {
 	groups         []*group
 	groupsByClient map[string]*group
 	total          usage
-	// hasSteadyClients means that most of the load from before an overload continues unchanged, so others have caused it.
+	// hasSteadyClients means that most of the load from before an overload continues unchanged, so others have caused
+	// it.
 	hasSteadyClients bool
 
 	// These are oldest first.
@@ -203,7 +210,8 @@ func (c *Controller) Update(conditions Conditions) Status {
 	}
 }
 
-// expireStarted releases the stored permits that the window no longer holds, and returns the age of the oldest small one that remains.
+// expireStarted releases the stored permits that the window no longer holds, and returns the age of the oldest small
+// one that remains.
 func (c *Controller) expireStarted(now time.Duration) (oldestAge time.Duration) {
 	holdTime := c.window.getHoldTime()
 	c.started = slices.DeleteFunc(c.started, func(permit *Permit) bool {
@@ -237,7 +245,12 @@ func (c *Controller) CheckSubmission(client string, bundleBytes int64, timeout t
 	return c.checkUploadMemory(bundleBytes)
 }
 
-func (c *Controller) checkAdmission(client string, bundleBytes int64, maxWaitingCount int, timeout time.Duration) error {
+func (c *Controller) checkAdmission(
+	client string,
+	bundleBytes int64,
+	maxWaitingCount int,
+	timeout time.Duration,
+) error {
 	own := c.getAccount(client)
 	err := own.group.checkRate()
 	if err == nil {
@@ -261,15 +274,22 @@ func (c *Controller) recordRefusal(client *account) {
 	}
 }
 
-// checkUploadMemory refuses the body of a bundle whose copies would not fit beside those of the large bundles in progress.
+// checkUploadMemory refuses the body of a bundle whose copies would not fit beside those of the large bundles in
+// progress.
 func (c *Controller) checkUploadMemory(bundleBytes int64) error {
 	heldBytes := c.total.permitBytes + c.total.pendingBytes
-	maxBytes := max((c.config.MemoryBytes-uploadMemoryFactor*bundleBytes)/2, 2*c.config.MemoryBytes/unstoredMemoryDivisor)
+	maxBytes := max(
+		(c.config.MemoryBytes-uploadMemoryFactor*bundleBytes)/2,
+		2*c.config.MemoryBytes/unstoredMemoryDivisor,
+	)
 	if bundleBytes < MinLargeBundleBytes || heldBytes <= maxBytes {
 		return nil
 	}
 	return &OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf(
-		"large bundles of %d bytes are undecided; memory_bytes permits %d beside one of this size", heldBytes, maxBytes)}
+		"large bundles of %d bytes are undecided; memory_bytes permits %d beside one of this size",
+		heldBytes,
+		maxBytes,
+	)}
 }
 
 // checkPending applies the limits that only decisions lift, for which a permit would wait too long.
@@ -283,14 +303,24 @@ func (c *Controller) checkPending(client string, bundleBytes int64) error {
 			pendingCount+minPreferredCount*c.sumCapped(own, (*usage).countUnstored) >= maxPending {
 			return &OverloadError{RetryAfter: minRetryDelay, Cause: fmt.Sprintf(
 				"the validators that commits need have capacity for %d undecided proposals; there are %d, and %d are of client %q",
-				maxPending, total.pendingCount+total.countUnstored(), own.pendingCount+own.countUnstored(), client)}
+				maxPending,
+				total.pendingCount+total.countUnstored(),
+				own.pendingCount+own.countUnstored(),
+				client,
+			)}
 		}
 	}
 	// The first submission of a client is left to the ledger, whose limit is higher if some are retries.
-	if clientCount, totalCount := own.ownPendingCount+own.countUnstored(), total.ownPendingCount+total.countUnstored(); c.conditions.MaxOwn > 0 && clientCount > 0 &&
+	if clientCount, totalCount := own.ownPendingCount+own.countUnstored(), total.ownPendingCount+total.countUnstored(); c.conditions.MaxOwn > 0 &&
+		clientCount > 0 &&
 		clientCount >= ownShareFactor*(c.conditions.MaxOwn-totalCount) {
 		return &OverloadError{RetryAfter: minRetryDelay, Cause: fmt.Sprintf(
-			"max_pending_per_ingress is %d; there are %d undecided proposals, and %d are of client %q", c.conditions.MaxOwn, totalCount, clientCount, client)}
+			"max_pending_per_ingress is %d; there are %d undecided proposals, and %d are of client %q",
+			c.conditions.MaxOwn,
+			totalCount,
+			clientCount,
+			client,
+		)}
 	}
 	if bundleBytes >= MinLargeBundleBytes && !c.hasPendingMemory(own) {
 		return &OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf(
@@ -300,7 +330,8 @@ func (c *Controller) checkPending(client string, bundleBytes int64) error {
 	return nil
 }
 
-// hasPendingMemory reports whether the client's large bundles that await votes take less memory than remains for such bundles.
+// hasPendingMemory reports whether the client's large bundles that await votes take less memory than remains for such
+// bundles.
 func (c *Controller) hasPendingMemory(client *account) bool {
 	return client.pendingBytes < c.config.MemoryBytes/pendingMemoryDivisor-c.total.pendingBytes
 }
@@ -309,5 +340,6 @@ func (c *Controller) getMaxStartedBytes() int64 {
 	return min(c.config.MemoryBytes/unstoredMemoryDivisor, maxUnstoredLargeBytes)
 }
 
-// getMaxClientBytes returns one client's share of getMaxStartedBytes. A larger bundle counts as that share, so two of them never start together.
+// getMaxClientBytes returns one client's share of getMaxStartedBytes. A larger bundle counts as that share, so two of
+// them never start together.
 func (c *Controller) getMaxClientBytes() int64 { return c.getMaxStartedBytes() * 3 / 4 }

@@ -23,8 +23,8 @@ const (
 	maxUnconfirmedDelay = 300 * time.Millisecond
 )
 
-// Credits holds the latest pb.Credit of each validator's ballots. Each of its results needs more validators than may lie,
-// so liars alone can neither close admission nor open it.
+// Credits holds the latest pb.Credit of each validator's ballots. Each of its results needs more validators than may
+// lie, so liars alone can neither close admission nor open it.
 type Credits struct {
 	self       int
 	credits    []*pb.Credit
@@ -50,10 +50,12 @@ func (r *Credits) RecordBallot(validator int, sequence uint64, credit *pb.Credit
 	}
 }
 
-// UpdateOwn records this validator's credit, and reports whether a limit that matters has changed too much to wait for a ballot.
+// UpdateOwn records this validator's credit, and reports whether a limit that matters has changed too much to wait for
+// a ballot.
 func (r *Credits) UpdateOwn(credit *pb.Credit, pendingCount int, now time.Duration) (isUrgent bool) {
 	for validator, receivedAt := range r.receivedAt {
-		if stale := r.credits[validator]; now-receivedAt > activityLifetime && (stale.GetStorageDelayMs() > 0 || stale.GetOverloaded()) {
+		if stale := r.credits[validator]; now-receivedAt > activityLifetime &&
+			(stale.GetStorageDelayMs() > 0 || stale.GetOverloaded()) {
 			r.credits[validator] = &pb.Credit{MaxPending: stale.GetMaxPending(), JudgeTimeMs: stale.GetJudgeTimeMs()}
 		}
 	}
@@ -63,7 +65,8 @@ func (r *Credits) UpdateOwn(credit *pb.Credit, pendingCount int, now time.Durati
 	}
 	hasLimitChanged := differs((*pb.Credit).GetMaxPending, minPendingLimit)
 	if r.unsent = nil; r.sent == nil || hasLimitChanged || now-r.sentAt >= creditInterval || credit.GetOverloaded() != r.sent.GetOverloaded() ||
-		differs((*pb.Credit).GetStorageDelayMs, 0) || differs((*pb.Credit).GetJudgeTimeMs, minRelevantTimeMs) {
+		differs((*pb.Credit).GetStorageDelayMs, 0) ||
+		differs((*pb.Credit).GetJudgeTimeMs, minRelevantTimeMs) {
 		r.unsent = credit
 	}
 	isNearLimit := int(min(r.sent.GetMaxPending(), credit.GetMaxPending()))/2 < pendingCount
@@ -83,9 +86,9 @@ func differsByQuarter(a, b uint32) bool { return max(a, b)-min(a, b) > min(a, b)
 // CommitRule reports whether the endorsements of voters commit a proposal on which others have yet to vote.
 type CommitRule func(voters, others validatorset.Set) bool
 
-// GetMaxPending returns the highest limit at which the validators with capacity satisfy canCommit, so validators that commits
-// do not need cannot lower it, and neither can faultyCount alone. It ignores the validators in excluded.
-// There is no limit if the others cannot commit at all.
+// GetMaxPending returns the highest limit at which the validators with capacity satisfy canCommit, so validators that
+// commits do not need cannot lower it, and neither can faultyCount alone. It ignores the validators in excluded. There
+// is no limit if the others cannot commit at all.
 func (r *Credits) GetMaxPending(faultyCount int, excluded validatorset.Set, canCommit CommitRule) int {
 	voters, others := validatorset.Set{}, validatorset.NewRange(len(r.credits)).Subtract(excluded)
 	getLimit := func(validator int) int {

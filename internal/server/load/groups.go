@@ -107,7 +107,10 @@ func (c *Controller) ListGroups() (usages []GroupUsage) {
 	defer c.mutex.Unlock()
 	for _, listed := range c.groups {
 		usages = append(usages, GroupUsage{
-			GroupLimits: listed.GroupLimits, Rate: listed.rate, PendingCount: listed.pendingCount, RefusalRate: listed.refusalRate,
+			GroupLimits:  listed.GroupLimits,
+			Rate:         listed.rate,
+			PendingCount: listed.pendingCount,
+			RefusalRate:  listed.refusalRate,
 		})
 	}
 	return usages

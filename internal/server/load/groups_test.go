@@ -50,11 +50,19 @@ func TestGroupsShareAnOverloadByWeightAndNotByKeys(t *testing.T) {
 			m := newSmallModel(200 * time.Millisecond)
 			editModel(m)
 			m.setGroups(GroupLimits{Name: "heavy", Weight: 3}, GroupLimits{Name: "light", Weight: 1})
-			loads := []modelLoad{{team: "heavy", rate: 1000, clientCount: 1}, {team: "light", rate: 2000, clientCount: 20}}
+			loads := []modelLoad{
+				{team: "heavy", rate: 1000, clientCount: 1},
+				{team: "light", rate: 2000, clientCount: 20},
+			}
 			m.run(10*time.Second, loads...)
 			results := m.run(10*time.Second, loads...)
 			// Whatever heavy leaves unused for a moment goes to light.
-			if ratio := float64(len(results["heavy"].latencies)) / float64(len(results["light"].latencies)); ratio < 2 || ratio > 4 {
+			if ratio := float64(
+				len(results["heavy"].latencies),
+			) / float64(
+				len(results["light"].latencies),
+			); ratio < 2 ||
+				ratio > 4 {
 				t.Errorf("heavy has %v and light %v, expected a ratio of about 3", results["heavy"], results["light"])
 			}
 			requireGoodput(t, results["heavy"], 5000, time.Hour)
@@ -65,16 +73,26 @@ func TestGroupsShareAnOverloadByWeightAndNotByKeys(t *testing.T) {
 func TestRateLimitCoversAllIngressesAndOnlyItsGroup(t *testing.T) {
 	t.Parallel()
 	m := newSmallModel(200 * time.Millisecond)
-	m.setGroups(GroupLimits{Name: "limited", Weight: 1, MaxRate: 50}, GroupLimits{Name: "within", Weight: 1, MaxRate: 130})
+	m.setGroups(
+		GroupLimits{Name: "limited", Weight: 1, MaxRate: 50},
+		GroupLimits{Name: "within", Weight: 1, MaxRate: 130},
+	)
 	loads := []modelLoad{
-		{team: "limited", rate: 1000, clientCount: 20}, {team: "within", rate: 100, clientCount: 2}, {team: "other", rate: 100, clientCount: 2},
+		{
+			team:        "limited",
+			rate:        1000,
+			clientCount: 20,
+		},
+		{team: "within", rate: 100, clientCount: 2},
+		{team: "other", rate: 100, clientCount: 2},
 	}
 	m.run(10*time.Second, loads...)
 	results := m.run(20*time.Second, loads...)
 	requireCount(t, results["limited"], 20*50)
 	requireNoRefusal(t, results["within"], blockInterval)
 	requireNoRefusal(t, results["other"], blockInterval)
-	if usage := m.controllers[0].ListGroups(); math.Abs(usage[1].Rate-100) > 15 || usage[1].RefusalRate > 0 || usage[0].RefusalRate < 150 {
+	if usage := m.controllers[0].ListGroups(); math.Abs(usage[1].Rate-100) > 15 || usage[1].RefusalRate > 0 ||
+		usage[0].RefusalRate < 150 {
 		t.Errorf("the usage is %+v, expected the rate 100 for within, and 190 refusals per second for limited", usage)
 	}
 }

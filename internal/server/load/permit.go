@@ -35,7 +35,8 @@ const (
 //	stored     its cost in the window                 RecordDecision, or the window's hold time
 //	released   nothing
 //
-// Release ends any state. Beside slow judges, RecordStorage does too: the validators' credits then bound the wait for votes.
+// Release ends any state. Beside slow judges, RecordStorage does too: the validators' credits then bound the wait for
+// votes.
 type Permit struct {
 	Client string
 
@@ -56,9 +57,9 @@ type Permit struct {
 
 func computeCost(byteCount int64) int { return int(min(1+byteCount/costUnitBytes, maxCost)) }
 
-// AcquirePermit queues a submission, or returns an OverloadError. Unless the permit is released first, onStart is called
-// once: with nil when the work may begin, or with an OverloadError. It may run before AcquirePermit returns, and must not
-// block or call the Controller. timeout is the time that the caller has left, or NoTimeout.
+// AcquirePermit queues a submission, or returns an OverloadError. Unless the permit is released first, onStart is
+// called once: with nil when the work may begin, or with an OverloadError. It may run before AcquirePermit returns, and
+// must not block or call the Controller. timeout is the time that the caller has left, or NoTimeout.
 func (c *Controller) AcquirePermit(
 	client string, bundleBytes int64, timeout time.Duration, onStart func(error),
 ) (*Permit, error) {
@@ -98,8 +99,15 @@ func (c *Controller) AcquirePreparedPermit(client string) (*Permit, error) {
 func (c *Controller) newPermit(client string, bundleBytes int64, state permitState) *Permit {
 	now, largeBytes := c.config.GetElapsed(), getLargeBytes(bundleBytes)
 	permit := &Permit{
-		Client: client, controller: c, account: c.getAccount(client), state: permitReleased, cost: computeCost(bundleBytes),
-		largeBytes: largeBytes, chargedBytes: min(largeBytes, c.getMaxClientBytes()), arrivedAt: now, startedAt: now,
+		Client:       client,
+		controller:   c,
+		account:      c.getAccount(client),
+		state:        permitReleased,
+		cost:         computeCost(bundleBytes),
+		largeBytes:   largeBytes,
+		chargedBytes: min(largeBytes, c.getMaxClientBytes()),
+		arrivedAt:    now,
+		startedAt:    now,
 	}
 	permit.setState(state)
 	return permit
@@ -143,7 +151,8 @@ func (p *Permit) FinishPreparation(evaluationBytes int64) {
 	}
 }
 
-// ChangeClient charges a started permit to the signer of a relayed proposal, or releases it and returns an OverloadError.
+// ChangeClient charges a started permit to the signer of a relayed proposal, or releases it and returns an
+// OverloadError.
 func (p *Permit) ChangeClient(client string) error {
 	c := p.controller
 	c.mutex.Lock()
@@ -193,7 +202,8 @@ func (p *Permit) end(isDecided bool) {
 	switch age := c.config.GetElapsed() - p.startedAt; {
 	case p.state == permitWaiting:
 		c.removeWaiting(p)
-	case p.state == permitStored && isDecided, p.state == permitUnstored && (p.largeBytes > 0 || age > c.window.getMaxDelay()):
+	case p.state == permitStored && isDecided,
+		p.state == permitUnstored && (p.largeBytes > 0 || age > c.window.getMaxDelay()):
 		p.endAfter(age)
 	}
 	p.setState(permitReleased)
@@ -202,7 +212,13 @@ func (p *Permit) end(isDecided bool) {
 // endAfter releases a permit whose duration shows the state of the cluster.
 func (p *Permit) endAfter(delay time.Duration) {
 	if c := p.controller; p.largeBytes > 0 {
-		c.transfers.recordEnd(c.conditions.Transfers, p.chargedBytes, c.total.startedBytes, p.preparedAt, p.startedAt+delay)
+		c.transfers.recordEnd(
+			c.conditions.Transfers,
+			p.chargedBytes,
+			c.total.startedBytes,
+			p.preparedAt,
+			p.startedAt+delay,
+		)
 	} else {
 		c.window.recordPermit(delay, p.cost, p.wasLimited)
 	}

@@ -15,7 +15,11 @@ type PinnedSizes struct {
 
 // NewPinnedSizes returns the empty PinnedSizes of validator self.
 func NewPinnedSizes(self, validatorCount int) *PinnedSizes {
-	return &PinnedSizes{self: self, sizesKib: make([]uint32, validatorCount), receivedAt: make([]time.Duration, validatorCount)}
+	return &PinnedSizes{
+		self:       self,
+		sizesKib:   make([]uint32, validatorCount),
+		receivedAt: make([]time.Duration, validatorCount),
+	}
 }
 
 // RecordSize replaces the size of validator.
@@ -31,7 +35,8 @@ func (s *PinnedSizes) UpdateOwn(sizeKib uint32, now time.Duration) (isDue bool) 
 		}
 	}
 	age := now - s.receivedAt[s.self]
-	if isDue = age >= maxPinnedInterval || age >= minPinnedInterval && differsByQuarter(s.sizesKib[s.self], sizeKib); isDue {
+	if isDue = age >= maxPinnedInterval ||
+		age >= minPinnedInterval && differsByQuarter(s.sizesKib[s.self], sizeKib); isDue {
 		s.RecordSize(s.self, sizeKib, now)
 	}
 	return isDue

@@ -16,7 +16,8 @@ const (
 	// For recoveryTimeout after an outage or a stall of minStallTime, the queue keeps the clients' backlog.
 	// If it were refused, the cluster would idle while they back off.
 	minStallTime, recoveryTimeout = 500 * time.Millisecond, 8 * time.Second
-	// Scores are similar up to the ratio similarScoreFactor. From lowScoreFactor on, the lower one passes a full window.
+	// Scores are similar up to the ratio similarScoreFactor. From lowScoreFactor on, the lower one passes a full
+	// window.
 	similarScoreFactor, lowScoreFactor = 1.25, 4
 )
 
@@ -41,14 +42,16 @@ func (c *Controller) updateOverload(longestWait, interval time.Duration) {
 	}
 }
 
-// checkQueue counts only the waiting permits of clients whose rank is similar or better, because a permit passes all others.
+// checkQueue counts only the waiting permits of clients whose rank is similar or better, because a permit passes all
+// others.
 func (c *Controller) checkQueue(client string, maxCount int) error {
 	if len(c.waiting) < maxCount || c.total.countUnstored() < minWindowSize {
 		return nil
 	}
 	own, aheadCount := c.getAccount(client), 0
 	last := own.computeRank()
-	// The clients that sent as much before the overload wait only for each other, and briefly. New ones could be any number.
+	// The clients that sent as much before the overload wait only for each other, and briefly. New ones could be any
+	// number.
 	if lowScoreFactor*last.groupScore < c.refusedScore && 2*own.usualCount > float64(own.countServed()) {
 		maxCount = min(lowScoreFactor*maxCount, max(maxCount, maxBurstWaitingCount))
 	}
@@ -75,13 +78,17 @@ func (c *Controller) checkQueue(client string, maxCount int) error {
 		"%d submissions may wait for the cluster; %d are ahead of client %q", c.maxWaitingCount, aheadCount, client)}
 }
 
-// checkTimeout refuses a submission whose caller would probably be gone before the decision, unless the window is nearly empty.
+// checkTimeout refuses a submission whose caller would probably be gone before the decision, unless the window is
+// nearly empty.
 func (c *Controller) checkTimeout(timeout time.Duration) error {
 	if !c.isOverloaded() || timeout >= c.window.delay || float64(c.load) < c.window.minSize {
 		return nil
 	}
-	return &OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf("the call times out in %v, and a decision needs %v",
-		timeout.Round(time.Millisecond), c.window.delay.Round(time.Millisecond))}
+	return &OverloadError{
+		RetryAfter: maxRetryDelay,
+		Cause: fmt.Sprintf("the call times out in %v, and a decision needs %v",
+			timeout.Round(time.Millisecond), c.window.delay.Round(time.Millisecond)),
+	}
 }
 
 func (c *Controller) removeWaiting(permit *Permit) {
@@ -100,7 +107,10 @@ func (c *Controller) expireWaiting(now time.Duration) (longestWait time.Duration
 		err := c.checkTimeout(permit.deadline - now)
 		if now >= permit.waitDeadline {
 			err = &OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf(
-				"the submission of client %q has waited for %v", permit.Client, (now - permit.arrivedAt).Round(time.Millisecond))}
+				"the submission of client %q has waited for %v",
+				permit.Client,
+				(now - permit.arrivedAt).Round(time.Millisecond),
+			)}
 		}
 		if err != nil {
 			permit.setState(permitReleased)
@@ -145,7 +155,12 @@ func (c *Controller) selectPermit() *Permit {
 	}
 	// No smaller large bundle passes the best one, which could starve it.
 	if large.permit != nil && c.total.startedBytes+large.permit.chargedBytes <= c.getMaxStartedBytes() &&
-		c.transfers.allowsStart(c.conditions.Transfers, large.permit.chargedBytes, c.total.startedBytes, c.config.GetElapsed()) {
+		c.transfers.allowsStart(
+			c.conditions.Transfers,
+			large.permit.chargedBytes,
+			c.total.startedBytes,
+			c.config.GetElapsed(),
+		) {
 		return large.selectBetter(small).permit
 	}
 	return small.permit
@@ -165,7 +180,8 @@ func (c candidate) selectBetter(other candidate) candidate {
 }
 
 // computeWorstStartingRank returns the rank that a permit must precede to start. A full window still starts those that
-// are far ahead of the others that wait or are refused, so that they do not wait at all. That ends as the window is exceeded.
+// are far ahead of the others that wait or are refused, so that they do not wait at all. That ends as the window is
+// exceeded.
 func (c *Controller) computeWorstStartingRank() rank {
 	excess := float64(c.load) - c.window.size
 	if excess < 0 {

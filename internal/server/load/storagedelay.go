@@ -41,7 +41,10 @@ func (m *storageMonitor) update(started []*Permit, now, interval time.Duration) 
 	updateAverage(&m.rate, float64(m.count)/interval.Seconds(), interval, max(2*m.delay, time.Second))
 	m.count, m.delaySum, m.waitSum = 0, 0, 0
 	const outlierCount, outlierFactor = 3, 4
-	unstored := slices.DeleteFunc(slices.Clone(started), func(permit *Permit) bool { return permit.state != permitUnstored })
+	unstored := slices.DeleteFunc(
+		slices.Clone(started),
+		func(permit *Permit) bool { return permit.state != permitUnstored },
+	)
 	for _, permit := range unstored {
 		if age := now - permit.startedAt; permit.startedAt >= m.overtakenUntil ||
 			len(unstored) > outlierCount && age <= outlierFactor*(now-unstored[outlierCount].startedAt) {

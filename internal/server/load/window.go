@@ -4,7 +4,8 @@ import "time"
 
 const (
 	// maxQueueDelay is the part of a permit's duration that the cluster's queues may cause. A longer queue forms at the
-	// slowest readers, and causes pulls and wider stages. Beside slow judges, the storage may take maxStorageQueueDelay.
+	// slowest readers, and causes pulls and wider stages. Beside slow judges, the storage may take
+	// maxStorageQueueDelay.
 	maxQueueDelay, maxStorageQueueDelay = 400 * time.Millisecond, 800 * time.Millisecond
 	// maxBaseDelay is the longest constant delay at which the rate is kept.
 	maxBaseDelay = 2500 * time.Millisecond
@@ -12,10 +13,12 @@ const (
 	delayJitter = 20 * time.Millisecond
 	// Shorter pauses than minPauseTime occur between the batches of a busy cluster.
 	minPauseTime = 300 * time.Millisecond
-	// maxUsualFactor bounds the ratio of the usual delay to the base delay, because a gradual overload raises the former.
+	// maxUsualFactor bounds the ratio of the usual delay to the base delay, because a gradual overload raises the
+	// former.
 	maxUsualFactor = 3
 
-	// The active ingresses share clusterBurstPerCore permits for each core of one validator, but each gets minBurstPerCore.
+	// The active ingresses share clusterBurstPerCore permits for each core of one validator, but each gets
+	// minBurstPerCore.
 	clusterBurstPerCore, minBurstPerCore, minBurstIngressCount = 80, 8, 4
 	// Each burstRoundTrip between the validators adds as many, up to the multiple maxDistanceFactor.
 	burstRoundTrip, maxDistanceFactor = 25 * time.Millisecond, 4
@@ -58,8 +61,9 @@ type windowSample struct {
 //	open      a burst, and twice the usual load        when a permit waits for it, or the delay exceeds getMaxDelay
 //	limiting  changed by each permit that leaves it    stateTimeout after the last of those causes
 //
-// A limiting window doubles per delay while that is below getQueueThreshold, grows slowly up to getMaxDelay, and shrinks
-// beyond it. The size follows permits that met the limit, and not a timer, so it cannot grow faster than they show its effect.
+// A limiting window doubles per delay while that is below getQueueThreshold, grows slowly up to getMaxDelay, and
+// shrinks beyond it. The size follows permits that met the limit, and not a timer, so it cannot grow faster than they
+// show its effect.
 type window struct {
 	validatorCount, coreCount int
 	size, minSize             float64
@@ -144,7 +148,12 @@ func (w *window) update(sample windowSample) {
 	w.minSize = float64(w.getMinSize(sample.IngressCount))
 	isPaused := sample.pauseTime >= minPauseTime
 	if w.endedCost > 0 || sample.load == 0 { // A pause says nothing about the rate.
-		updateAverage(&w.rate, float64(w.endedCost)/sample.interval.Seconds(), sample.interval, max(w.delay, time.Second))
+		updateAverage(
+			&w.rate,
+			float64(w.endedCost)/sample.interval.Seconds(),
+			sample.interval,
+			max(w.delay, time.Second),
+		)
 	}
 	w.updateDelays(sample)
 	w.limitingTime -= sample.interval
@@ -181,8 +190,9 @@ func (w *window) computeBurstSize(sample windowSample) float64 {
 	return float64(size) * min(1+float64(sample.RoundTrip)/float64(burstRoundTrip), maxDistanceFactor)
 }
 
-// updateDelays raises baseDelay only for a cause that no queue has: a pause of all progress, whereas a bottleneck delivers
-// continuously, or a delay that the smallest window has not removed. The latter also ends the effect of a wrong estimate.
+// updateDelays raises baseDelay only for a cause that no queue has: a pause of all progress, whereas a bottleneck
+// delivers continuously, or a delay that the smallest window has not removed. The latter also ends the effect of a
+// wrong estimate.
 func (w *window) updateDelays(sample windowSample) {
 	switch {
 	case w.endedCost > 0:

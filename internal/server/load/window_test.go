@@ -88,7 +88,17 @@ func TestConstantDelayIsNotOverload(t *testing.T) {
 
 func TestRefusedBurstDoesNotTurnAConstantDelayIntoAnOverload(t *testing.T) {
 	t.Parallel()
-	m, steady := newClusterModel(16, 4, 5, 1000, 1600*time.Millisecond), modelLoad{team: "steady", rate: 500, clientCount: 20}
+	m, steady := newClusterModel(
+		16,
+		4,
+		5,
+		1000,
+		1600*time.Millisecond,
+	), modelLoad{
+		team:        "steady",
+		rate:        500,
+		clientCount: 20,
+	}
 	m.run(20*time.Second, steady)
 	if burst := m.run(tick, steady, modelLoad{team: "burst", rate: 25_000, clientCount: 1})["burst"]; burst.refusedCount == 0 {
 		t.Errorf("the burst has the result %v, expected refusals", burst)
@@ -135,7 +145,17 @@ func TestBacklogOfAStallDrainsWithoutRefusals(t *testing.T) {
 // The delay rises without any pause, so at first it looks like a queue.
 func TestWindowRecoversFromADelayThatItCannotRemove(t *testing.T) {
 	t.Parallel()
-	m, steady := newClusterModel(16, 4, 5, 10_000, 200*time.Millisecond), modelLoad{team: "steady", rate: 1000, clientCount: 20}
+	m, steady := newClusterModel(
+		16,
+		4,
+		5,
+		10_000,
+		200*time.Millisecond,
+	), modelLoad{
+		team:        "steady",
+		rate:        1000,
+		clientCount: 20,
+	}
 	for ; m.baseDelay < 1500*time.Millisecond; m.baseDelay += 20 * time.Millisecond {
 		m.run(tick, steady)
 	}
@@ -155,7 +175,17 @@ func TestBurstOfManyClientsLeavesSteadyClientsTheirRate(t *testing.T) {
 	for _, clientCount := range []int{1, 60} {
 		t.Run(fmt.Sprint(clientCount), func(t *testing.T) {
 			t.Parallel()
-			m, steady := newClusterModel(16, 1, 12, 300, 200*time.Millisecond), modelLoad{team: "steady", rate: 100, clientCount: 20}
+			m, steady := newClusterModel(
+				16,
+				1,
+				12,
+				300,
+				200*time.Millisecond,
+			), modelLoad{
+				team:        "steady",
+				rate:        100,
+				clientCount: 20,
+			}
 			m.run(6*time.Second, steady)
 			result := m.run(10*time.Second, steady, modelLoad{team: "burst", rate: 900, clientCount: clientCount})["steady"]
 			if requireGoodput(t, result, 950, 800*time.Millisecond); result.refusedCount > 10 {
@@ -169,7 +199,12 @@ func TestCostlyProposalsTakeMoreOfTheWindow(t *testing.T) {
 	t.Parallel()
 	m := newClusterModel(16, 1, 12, 400, 200*time.Millisecond)
 	loads := []modelLoad{
-		{team: "plain", rate: 1000, clientCount: 1}, {team: "costly", rate: 1000, clientCount: 1, evaluationBytes: 3 * costUnitBytes},
+		{
+			team:        "plain",
+			rate:        1000,
+			clientCount: 1,
+		},
+		{team: "costly", rate: 1000, clientCount: 1, evaluationBytes: 3 * costUnitBytes},
 	}
 	m.run(10*time.Second, loads...)
 	results := m.run(10*time.Second, loads...)
