@@ -67,6 +67,7 @@ func validateClientGroup(group *pb.ClientGroup, earlierGroups []*pb.ClientGroup)
 	if err := validateName("group", group.GetName()); err != nil {
 		return err
 	}
+	hasSameName := func(earlier *pb.ClientGroup) bool { return earlier.GetName() == group.GetName() }
 	switch {
 	case group.GetWeight() < 1 || group.GetWeight() > MaxGroupWeight:
 		return fmt.Errorf("weight is %d, expected 1 to %d", group.GetWeight(), MaxGroupWeight)
@@ -74,7 +75,7 @@ func validateClientGroup(group *pb.ClientGroup, earlierGroups []*pb.ClientGroup)
 		return fmt.Errorf("priority is %d, expected 0 to %d", group.GetPriority(), MaxGroupPriority)
 	case len(group.GetClients()) == 0:
 		return errors.New("clients is empty, expected at least one name or prefix")
-	case slices.ContainsFunc(earlierGroups, func(earlier *pb.ClientGroup) bool { return earlier.GetName() == group.GetName() }):
+	case slices.ContainsFunc(earlierGroups, hasSameName):
 		return errors.New("the name is repeated")
 	}
 	for _, pattern := range group.GetClients() {

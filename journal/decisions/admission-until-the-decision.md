@@ -21,7 +21,7 @@ The probe of the CPU queue, its limit, the three pairs of delay targets and the 
 
 | Plan | Result | Reason |
 |---|---|---|
-| A permit begins before the body is read | The same checks precede the body, but reserve nothing | Stalled uploads once [locked other clients out](admission.md#what-failed-1) that way |
+| A permit begins before the body is read | The same checks precede the body, but reserve nothing | Stalled uploads once [locked other clients out](admission.md#the-first-controller-built-and-removed) that way |
 | A permit always lasts until the decision | Beside slow judges it ends at storage | Judges of 5 to 60 s vary a hundred times more than the queue that matters, and the feedback would be a minute late |
 | One feedback loop | Two: the window, and the older limit after late decisions | Only the second covers false credits beside slow judges. Large bundles also keep their own pacing |
 | No broadcast | The size of the pinned data is still broadcast | A validator that has stopped following the log needs it to resume |
@@ -49,7 +49,13 @@ Seed 0, four validators whose CPUs decide about 110/s. The last column is the fi
 
 | Case | Before | After |
 |---|---|---|
-SIMROWS
+| Five times the capacity: decided per second, median and longest latency | 112, 2.06 s, 2.52 s | 105, 1.19 s, 1.51 s |
+| 1.25 times the capacity | 114, 1.98 s, 2.46 s | 108, 1.12 s, 2.46 s |
+| Five times the links' capacity of 100/s, from the onset | 98, 2.99 s, 9.20 s | 98, 2.67 s, 9.51 s |
+| Four times the capacity of CPUs that are three times slower | 35, 3.99 s, 4.43 s | 34, 3.38 s, 3.81 s |
+| The longest latency of a quiet client in a flood, against 0.35 s | 1.33 s | 0.54 s in a priority group |
+
+So the shorter queue costs about 5% of the throughput where only the CPUs limit it. Other changes of the data plane lie between the two columns.
 
 ### One machine
 
@@ -61,8 +67,13 @@ SIMROWS
 | First form | 45 | 1.8 |
 | With the usual usage, and no slow growth beside steady clients | 13 | 2.8 |
 | Quiet clients also pass while the others are refused | 3.8 | 2.1 |
-BURSTROWS
-Beside bundles of 10 MB on a link of 100 Mbit/s, none of 126 small proposals took over 3 s. That is due to the transport, which now lets small evidence pass.
+| Nearly the final code, on a busier host | 6.7 | 2.6 |
+
+**The script still fails.** Each row is one run, and the controls had a p99 of 0.6 to 1.8 s. A trace of the last shows that the order works: steady clients had scores of 2 to 3 against 20, and waited 0.1 to 0.4 s at first.
+But the cluster decided only 150/s while the 60 clients connected and their generator lagged by 7 s, and 390/s afterwards. We did not find what took the CPU time.
+Even the smallest window then had a delay of 1.4 s. That became the base delay, so the window grew, and the delay with it. A wrong base delay lasts until the next halving, eight delays later.
+
+Beside bundles of 10 MB on a link of 100 Mbit/s, none of 126 small proposals took over 3 s. That is probably due to another change, which lets small evidence pass on the ordering lane.
 
 ## What failed
 
@@ -79,11 +90,11 @@ A model of the cluster in the tests of package `load` found several of these in 
 | Max-min fairness alone | Among 80 clients, the fair share was below the steady clients' rate. A client's usual usage now lowers its score |
 | A short queue after an outage | Clients back off for seconds while the cluster has room. With the old controller, VMs had 117,000 retries after a partition of 2.8 s |
 | A long secret scan held its permit | It looked like a stall of all storage, which refused other clients |
-| A priority group tolerated 1.5 times the usual delay | Its p99 was 2.2 times the unloaded one in the model. With 1.25 it is 1.6 |
+| A priority group tolerated 1.5 times the usual delay | Its p99 was 2.2 times the unloaded one in the model. With 1.25 it was 1.6 |
 
 ## Costs and limits
 
-- **A priority group costs throughput whenever it is configured**: 63/s of 110/s in a simulated flood. Beyond the ingress all proposals share the rounds, so only a short queue keeps one of them fast. Waiting for the group's first proposal would make exactly that one slow.
+- **A priority group costs throughput whenever it is configured**: 60/s of 110/s in a simulated flood. Beyond the ingress all proposals share the rounds, so only a short queue keeps one of them fast. Waiting for the group's first proposal would make exactly that one slow.
 - Weights hold roughly: 3 to 1 gave 2.1 to 2.3 in the model, because a share that is unused for a moment goes to the other group.
 - Without a priority, a flood still slows a quiet client by more than twice (P15).
 - The open window follows the kernel's round-trip time. Behind a proxy, or with `network_delay_ms`, a jump from idle to the peak waits up to 3 s in the model, and 0.3% of the first 6 s are refused.

@@ -248,7 +248,8 @@ func (m *loadMonitor) updateHint(sample load.Sample, storageDelay time.Duration)
 		len(log.Validators)/4,
 		3*sample.PendingCount/int(state.GetGovernance().Log.Parameters.GetMaxPendingPerIngress()),
 	)
-	if m.config.CoreCount == 1 { // Few such ingresses would fall behind as readers. See journal/decisions/validator-capacity.md.
+	if m.config.CoreCount == 1 {
+		// Few such ingresses would fall behind as readers. See journal/decisions/validator-capacity.md.
 		minCount = max(minCount, 3*len(log.Validators)/4)
 	}
 	hint.Preferred, hint.Spare = m.steering.SelectIngresses(sample, m.credits, avoided, minCount)

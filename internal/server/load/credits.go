@@ -64,7 +64,8 @@ func (r *Credits) UpdateOwn(credit *pb.Credit, pendingCount int, now time.Durati
 		return differsByQuarter(max(getValue(r.sent), minValue), max(getValue(credit), minValue))
 	}
 	hasLimitChanged := differs((*pb.Credit).GetMaxPending, minPendingLimit)
-	if r.unsent = nil; r.sent == nil || hasLimitChanged || now-r.sentAt >= creditInterval || credit.GetOverloaded() != r.sent.GetOverloaded() ||
+	if r.unsent = nil; r.sent == nil || hasLimitChanged || now-r.sentAt >= creditInterval ||
+		credit.GetOverloaded() != r.sent.GetOverloaded() ||
 		differs((*pb.Credit).GetStorageDelayMs, 0) ||
 		differs((*pb.Credit).GetJudgeTimeMs, minRelevantTimeMs) {
 		r.unsent = credit

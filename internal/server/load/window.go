@@ -174,7 +174,8 @@ func (w *window) update(sample windowSample) {
 	}
 	if w.fullTime += sample.interval; !sample.hasQueue || w.baseDelay < minProbedDelay {
 		w.fullTime = 0
-	} else if w.fullTime > probeDelayCount*max(w.delay, w.baseDelay) { // A pause may have raised baseDelay, which only a short queue can show.
+	} else if w.fullTime > probeDelayCount*max(w.delay, w.baseDelay) {
+		// A pause may have raised baseDelay, which only a short queue can show.
 		w.size, w.fullTime = w.size/2, 0
 	}
 	w.size = max(w.size, w.minSize)

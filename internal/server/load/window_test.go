@@ -100,7 +100,8 @@ func TestRefusedBurstDoesNotTurnAConstantDelayIntoAnOverload(t *testing.T) {
 		clientCount: 20,
 	}
 	m.run(20*time.Second, steady)
-	if burst := m.run(tick, steady, modelLoad{team: "burst", rate: 25_000, clientCount: 1})["burst"]; burst.refusedCount == 0 {
+	burst := m.run(tick, steady, modelLoad{team: "burst", rate: 25_000, clientCount: 1})["burst"]
+	if burst.refusedCount == 0 {
 		t.Errorf("the burst has the result %v, expected refusals", burst)
 	}
 	m.run(10*time.Second, steady)
@@ -187,7 +188,8 @@ func TestBurstOfManyClientsLeavesSteadyClientsTheirRate(t *testing.T) {
 				clientCount: 20,
 			}
 			m.run(6*time.Second, steady)
-			result := m.run(10*time.Second, steady, modelLoad{team: "burst", rate: 900, clientCount: clientCount})["steady"]
+			burst := modelLoad{team: "burst", rate: 900, clientCount: clientCount}
+			result := m.run(10*time.Second, steady, burst)["steady"]
 			if requireGoodput(t, result, 950, 800*time.Millisecond); result.refusedCount > 10 {
 				t.Errorf("result: %v; expected at most 10 refusals", result)
 			}
