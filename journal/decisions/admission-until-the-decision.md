@@ -90,6 +90,7 @@ A model of the cluster in the tests of package `load` found several of these in 
 | Max-min fairness alone | Among 80 clients, the fair share was below the steady clients' rate. A client's usual usage now lowers its score |
 | A short queue after an outage | Clients back off for seconds while the cluster has room. With the old controller, VMs had 117,000 retries after a partition of 2.8 s |
 | A long secret scan held its permit | It looked like a stall of all storage, which refused other clients |
+| A priority group passed only the permits of others | The flood had shrunk the window to 1, so the group waited for its own proposals: a p99 of 2.2 s instead of 0.22 s, with 4 processes on one core |
 | A priority group tolerated 1.5 times the usual delay | Its p99 was 2.2 times the unloaded one in the model. With 1.25 it was 1.6 |
 
 ## Costs and limits

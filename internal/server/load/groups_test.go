@@ -111,3 +111,11 @@ func TestPriorityGroupPassesTheLimitOfTheCredits(t *testing.T) {
 	require.ErrorIs(t, h.CheckSubmission("incident", 0, NoTimeout), ErrOverloaded)
 	require.ErrorIs(t, h.CheckSubmission("quiet", 0, NoTimeout), ErrOverloaded)
 }
+
+func TestPriorityGroupIsNotLimitedByTheWindowThatAFloodHasShrunk(t *testing.T) {
+	t.Parallel()
+	h := newControllerHarness(t, 1, 1, 100)
+	h.SetGroups([]GroupLimits{{Name: "oncall", Clients: []string{"incident"}, Weight: 1, Priority: 1}})
+	h.offerPermits("incident", 20, 0)
+	h.requireStarted("incident", 1+strictSizeDivisor)
+}
