@@ -53,7 +53,7 @@ Seed 0, four validators whose CPUs decide about 110/s. The last column is the fi
 | 1.25 times the capacity | 114, 1.98 s, 2.46 s | 108, 1.12 s, 2.46 s |
 | Five times the links' capacity of 100/s, from the onset | 98, 2.99 s, 9.20 s | 98, 2.67 s, 9.51 s |
 | Four times the capacity of CPUs that are three times slower | 35, 3.99 s, 4.43 s | 34, 3.38 s, 3.81 s |
-| The longest latency of a quiet client in a flood, against 0.35 s | 1.33 s | 0.54 s in a priority group |
+| The longest latency of a quiet client in a flood, against 0.35 s | 1.33 s | 0.48 s in a priority group |
 
 So the shorter queue costs about 5% of the throughput where only the CPUs limit it. Other changes of the data plane lie between the two columns.
 
@@ -75,6 +75,9 @@ Even the smallest window then had a delay of 1.4 s. That became the base delay, 
 
 Beside bundles of 10 MB on a link of 100 Mbit/s, none of 126 small proposals took over 3 s. That is probably due to another change, which lets small evidence pass on the ordering lane.
 
+Four validators shared one core, and 20 keys flooded them beside a priority group of 8/s. The group committed all 72 proposals in each of five runs. With the final rules, its p99 rose from 0.34 to 0.78 s at 300/s, and from 0.58 to 2.4 s at 900/s.
+**That misses the target of twice the unloaded p99.** At 900/s, receiving and refusing the requests probably fills the core by itself.
+
 ## What failed
 
 A model of the cluster in the tests of package `load` found several of these in seconds. The simulator and processes found the rest.
@@ -90,7 +93,8 @@ A model of the cluster in the tests of package `load` found several of these in 
 | Max-min fairness alone | Among 80 clients, the fair share was below the steady clients' rate. A client's usual usage now lowers its score |
 | A short queue after an outage | Clients back off for seconds while the cluster has room. With the old controller, VMs had 117,000 retries after a partition of 2.8 s |
 | A long secret scan held its permit | It looked like a stall of all storage, which refused other clients |
-| A priority group passed only the permits of others | The flood had shrunk the window to 1, so the group waited for its own proposals: a p99 of 2.2 s instead of 0.22 s, with 4 processes on one core |
+| A priority group passed only the permits of others | A flood shrinks the window to 1, so the group waited for its own proposals. We took that for the cause of a p99 of 2.2 s on processes, but it stayed at 2.1 to 2.7 s |
+| With a priority group, pauses and the smallest window raised the base delay as usual | So small a window always has pauses, so it probably grew again. Without that, and with a smallest window half as large as now, the simulated flood got 41/s |
 | A priority group tolerated 1.5 times the usual delay | Its p99 was 2.2 times the unloaded one in the model. With 1.25 it was 1.6 |
 
 ## Costs and limits

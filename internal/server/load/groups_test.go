@@ -117,5 +117,5 @@ func TestPriorityGroupIsNotLimitedByTheWindowThatAFloodHasShrunk(t *testing.T) {
 	h := newControllerHarness(t, 1, 1, 100)
 	h.SetGroups([]GroupLimits{{Name: "oncall", Clients: []string{"incident"}, Weight: 1, Priority: 1}})
 	h.offerPermits("incident", 20, 0)
-	h.requireStarted("incident", 1+strictSizeDivisor)
+	h.requireStarted("incident", 1+priorityFactor)
 }

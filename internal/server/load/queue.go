@@ -194,7 +194,7 @@ func (c *Controller) computeWorstStartingRank() rank {
 	}
 	// A priority counts beside the permits that hold the window too, because the others may have been refused.
 	lowestPriority, sum := math.MaxInt32, 0.0
-	if excess < strictSizeDivisor*c.window.minSize { // The window is so small only for the sake of such groups.
+	if excess < priorityFactor*c.window.minSize { // The window is so small only for the sake of such groups.
 		lowestPriority = 0
 	}
 	for _, permit := range c.started {

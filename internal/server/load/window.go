@@ -28,7 +28,11 @@ const (
 	minSizePerCore, maxSizePerCore, maxSizePerValidator, minWindowSize, maxMinSize = 6, 12, 24, 2, 64
 
 	// A strict window divides its smallest size by strictSizeDivisor, and admits no larger burst.
-	strictSizeDivisor = 8
+	strictSizeDivisor = 4
+	// Groups with a priority may exceed it by priorityFactor times that size.
+	priorityFactor = 8
+	// It keeps its smallest size for strictLearningTime before it accepts a longer delay, which the onset of a flood also causes.
+	strictLearningTime = 10 * time.Second
 
 	// These bound the changes of the size per unit of a permit's cost, and so per delay the fractions of the size.
 	minIncrease, slowIncrease, minDecrease, maxDecrease = 0.03, 0.15, 0.05, 0.75
@@ -146,7 +150,7 @@ func (w *window) startLimiting() { w.limitingTime = stateTimeout }
 // update must be called a few times per second.
 func (w *window) update(sample windowSample) {
 	w.minSize = float64(w.getMinSize(sample.IngressCount))
-	isPaused := sample.pauseTime >= minPauseTime
+	isPaused := sample.pauseTime >= minPauseTime && !w.isStrict
 	if w.endedCost > 0 || sample.load == 0 { // A pause says nothing about the rate.
 		updateAverage(
 			&w.rate,
@@ -215,11 +219,11 @@ func (w *window) updateDelays(sample windowSample) {
 	}
 	if w.minSizeTime += sample.interval; w.size >= w.minSize+1 || w.delay <= w.getMaxDelay() {
 		w.minSizeTime = 0
-	} else if w.minSizeTime > max(3*w.delay, time.Second) {
+	} else if w.minSizeTime > max(3*w.delay, time.Second) && (!w.isStrict || w.minSizeTime > strictLearningTime) {
 		// The smallest window may cause a queue too, so a larger one may add only half of the tolerated one.
 		w.baseDelay = w.delay - min((w.getMaxDelay()-w.baseDelay)/2, w.delay/2)
 	}
-	if sample.pauseTime >= minPauseTime {
+	if sample.pauseTime >= minPauseTime && !w.isStrict { // So few permits leave a strict window that it always has pauses.
 		w.baseDelay = max(w.baseDelay, 2*sample.pauseTime)
 	}
 	w.baseDelay = min(w.baseDelay, max(w.delay, sample.oldestAge), maxBaseDelay)
