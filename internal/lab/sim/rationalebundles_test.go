@@ -176,14 +176,14 @@ func TestRedactionAfterTheLossOfTheAuthorSparesTheOtherTextsOfItsBundle(t *testi
 				leaked.redactBundle()
 				s.checkRationales([]*verify.Decision{spared, redacted}, s.nodes[0], s.nodes[1:7])
 
+				if _, err := reader.searchRationale(replaceKeys(secret.queries, sparedRequest.getStoredBundle())...); !errors.Is(err, rationale.ErrNotDurable) {
+					s.failf("the search with the key of another entry returned error %v, expected ErrNotDurable", err)
+				}
 				if _, err := reader.searchRationale(replaceKeys(secret.queries, leaked.source.Bundle)...); err == nil {
 					s.failf("the redacted evidence without its salt decrypts the text")
 				}
 				if _, err := reader.searchRationale(replaceKeys(secret.queries, leaked.getStoredBundle())...); err != nil {
 					s.failf("the control with the key of the redacted entry returned error %v, expected the text", err)
-				}
-				if _, err := reader.searchRationale(replaceKeys(secret.queries, sparedRequest.getStoredBundle())...); !errors.Is(err, rationale.ErrNotDurable) {
-					s.failf("the search with the key of another entry returned error %v, expected ErrNotDurable", err)
 				}
 				s.network.dropsMessage = nil
 			})
