@@ -116,6 +116,9 @@ func convertToIndex(condition bool) int {
 
 // listSelectedMembers returns the members that decide the results of an obligation, unless it reads whole records.
 func (c *Case) listSelectedMembers(number uint32) (members []string, isProjectable bool) {
+	if c.Policy.loadSubjectPolicy == nil { // A diagnosis derives a policy of terms, which has no subjects.
+		return nil, false
+	}
 	return c.Policy.loadSubjectPolicy().subjects[number-1].loadSelectedMembers()
 }
 
