@@ -21,7 +21,8 @@ One run without the mutants used 236 CPU-minutes in 37 minutes, so the cores wer
   a starved test with a timeout would fail with another message, and the mutant would count as surviving.
 - **A network namespace for each test of a saved cluster.** Other addresses in `node.toml` would need no privilege, but would bypass the signed addresses that the tests are to cover. `go test` without root still uses the lock.
 - **A memory limit for the simulator.** A run with 64 validators has 0.7 GB of live data, three quarters of it files in memory and their synced copies. A GC percentage of 400 multiplied that by five, for 32 runs: 44 GB.
-  `TestMain` now sets a limit of 5 GiB unless `GOMEMLIMIT` has one, and derives `-parallel` from it. The tests of `storage`, which were reported at 14 GB, took 1.3 GB without any change.
+  `TestMain` now sets a limit of 5 GiB unless `GOMEMLIMIT` has one, and derives `-parallel` from it. They then took 5.3 GB. The tests of `storage`, which were reported at 14 GB, took 1.3 GB without any change.
+- **A build cache for each mutant,** made of hard links to one warm cache. A mutant writes up to 130 MB that nothing reads again. Beside the clusters, those writes would compete with their syncs.
 - **Calibration votes are reused within a process.** Each test cluster judged the same cases on all cores, beside the clusters that were running.
 
 **A mistake.** `t.Parallel` in every test of `cmd/declog` started about 60 clusters at once. `testscript` makes each script a parallel subtest, which waits behind all other tests while its parent's cluster runs.
@@ -41,3 +42,9 @@ and the cache of 32 headers misses every time once there are more. That takes ti
 | `TestEachKindOfFileSurvivesEachFault/read_error` took over 10 minutes | The cost of opening the archive | The fault injector returned a bare `EIO`, and the system a `PathError`. The offline reader took it for a network error and retried for 10 s, for each entry, until the next upload replaced the anchor | The injector returns a `PathError`, and the archive is opened once |
 | `TestS3Source` | Load | The disk had 0.7% free, and SeaweedFS refuses writes below 1% | A minimum of 256 MiB |
 | `TestThreeGateways…`: no call reached the server | | Every request had 1.5 s for its searches and its claim, also those after the faults | The last call has 30 s |
+| A data race in `server/api`, in one of two runs | | The loop wrote a vote's rationale digest while a worker checked the same vote for a repeated attempt | The repetition has a copy |
+| `unexpected end of JSON input` in an upgrade test | | Probably a warning inside a line of the buffered output, because both shared a pipe | Separate pipes |
+| `governance apply --upgrade --timeout 12s` named another obstacle | | A validator still verified adopted objects | The command is repeated until it names the expected one, and must never succeed |
+
+Two failures have no known cause. A data race that was once seen in `client` did not recur. With about 60 clusters on four cores, the replacement of a validator in `chaos.txtar` was refused for 3 minutes,
+because a change was in progress. The script passed with four clusters.
