@@ -50,8 +50,23 @@ Their late votes widened roughly 15% of the proposals, as estimated from the oth
 At most 24 evidence jobs could run, and a job counted until the loop had taken its result. A loop that is away for 30 ms thus allows 800 jobs/s, whatever the workers do. Each pulled shard takes a job too, so a backlog grew by itself.
 The limit is now four for each validator, with 24 for one sender, and a full queue postpones pulls. This cause follows from the code and those counters. No local run reproduces it.
 
+With the spool, and probably before that change, a further run had rounds of 19 ms, a median of 221 ms and a p99 of 2.2 s. Validators with busy loops again lacked their bundles.
+
+## Judges of a minute in 512 MiB
+
+Eight validators on six shared cores took 200/s for 60 s, with judges of 5 to 60 s and a timeout of 70 s. The resident size stayed below 475 MiB in all runs.
+
+| Code | Undecided |
+|---|---|
+| The spool, with the earlier admission | 53%, with four leader changes; 0.2% in a run with a profile and the default judge errors |
+| The admission by credits | 31%, with seven leader changes |
+| More room for garbage | 11%; 0.05% |
+
+The result depends on the machine's load, because the collector is near its limit. The API is now the largest user of memory: with four validators, each had 120 MB of stacks and about 155 MB of heap for connections and waiting requests.
+
 ## Wrong guesses
 
+- Unpacked bytes were counted by their buffers. Incompressible items need none, so their bundles never reached the spool (V6-190). Their content size counts now.
 - The first reading of a run at 4,000/s was that slow hosts are bound by their loop, so that the order of evidence jobs cannot matter. The loop was the cause, but through this limit.
 - The spool first left an eighth of the configured hot window free. The machines' disks were smaller than that, so it wrote nothing in the run above.
 - A task with a provisional abstention looked idle, and was parked. Its failure notice depends on the ledger, so three simulated outages escalated late. It stays in the reconciliation.

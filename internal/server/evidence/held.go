@@ -85,10 +85,18 @@ func (s *Service) dropPackedBundle(r *record) {
 	}
 }
 
+// getPinnedBytes includes the uncompressed items, which share the packed bundle's memory and keep it from the spool.
+func (c contents) getPinnedBytes() uint64 {
+	if c.bundle == nil {
+		return 0
+	}
+	return max(c.heldBytes, c.bundle.GetSize())
+}
+
 // dropContents refunds the memory of the bundle that HandleBundle delivered, and returns its buffer.
 func (s *Service) dropContents(r *record) *[]byte {
 	dropped := r.contents
-	r.contents, s.unpackedBytes = contents{}, s.unpackedBytes-dropped.heldBytes
+	r.contents, s.unpackedBytes = contents{}, s.unpackedBytes-dropped.getPinnedBytes()
 	s.shrinkRecord(r, dropped.heldBytes)
 	return dropped.buffer
 }

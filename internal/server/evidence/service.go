@@ -108,7 +108,7 @@ type Service struct {
 	tombstones tombstones
 	peers      []peerState
 	memory     memory
-	// unpackedBytes is the memory of all record.contents.
+	// unpackedBytes is the sum of getPinnedBytes over all record.contents.
 	unpackedBytes uint64
 	spool         *spool
 

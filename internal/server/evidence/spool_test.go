@@ -155,3 +155,16 @@ func TestCorruptSpoolGivesAnErrorAndNoBundle(t *testing.T) {
 	_, err := f.unpackFuncs[0]()
 	require.ErrorContains(t, err, "from the spool")
 }
+
+func TestIncompressibleContentsCountAsUnpacked(t *testing.T) {
+	f := newSpoolFixture(t)
+	const itemBytes = 900 << 10
+	f.reader.memory.memoryBytes = unpackedMemoryDivisor * itemBytes / 2
+	s := f.nodes[0].pushNewBundle(bundle.Item{Name: "large", Kind: "blob", Content: generateRandomBytes(1, itemBytes)})
+	if f.reader.HasMemoryForContents() {
+		t.Fatalf("%d bytes count as unpacked, expected at least %d", f.reader.unpackedBytes, itemBytes)
+	}
+	if f.reader.RecycleBundle(s.id); f.reader.unpackedBytes != 0 {
+		t.Fatalf("%d bytes count as unpacked after RecycleBundle, expected 0", f.reader.unpackedBytes)
+	}
+}

@@ -273,7 +273,7 @@ func (s *Service) applyResult(r *record, sender int, outcome result) {
 		r.hasWrongPacking = outcome.hasWrongPacking
 	}
 	if isNewBundle {
-		r.contents, s.unpackedBytes = outcome.contents, s.unpackedBytes+outcome.contents.heldBytes
+		r.contents, s.unpackedBytes = outcome.contents, s.unpackedBytes+outcome.contents.getPinnedBytes()
 		s.resizeRecord(r, sender, r.contents.heldBytes)
 	}
 	isNewCheck := outcome.isChecked && !r.isChecked
