@@ -17,6 +17,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Ballots as the only ordered record](decisions/architecture.md)
 - [Commit rule, calibration and verification](decisions/commit-rule.md)
 - [One table of rules by version](decisions/rules-by-version.md)
+- [Freezing the ledger of versions 2 to 5](decisions/frozen-ledger.md)
 - [Protocol version 3](decisions/protocol-version-3.md)
 - [Upgrading a version 1 log](decisions/upgrade.md)
 - [Lessons from fixing the bugs of release 0.4](decisions/fixing-release-0.4.md)
@@ -52,6 +53,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Execution outside the loop](decisions/execution.md)
 - [Tallies, the backlog and snapshots](decisions/tallies-and-snapshots.md)
 - [Tallying in place](decisions/tally-in-place.md)
+- [Moving work from Execute to Prepare](decisions/execution-stages.md)
 - [Statement groups and full certificates](decisions/statement-groups.md)
 - [The ledger's state in a long run, and its cost per decision](decisions/ledger-state-and-rollback.md)
 - [Late retries and answers of absence](decisions/late-retries.md) (largely [replaced](decisions/retry-bound.md))
