@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -36,7 +37,14 @@ func TestFlippedBitOfAnAnchorOmitsNoEntry(t *testing.T) {
 		s.sealEntries(10)
 		s.runFor(archiveLoadInterval)
 		buckets := listBuckets(s.nodes)
-		_, expectedEnd := s.openArchive(buckets).Archive.GetIndexRange()
+		var expectedEnd uint64
+		s.runUntil(repairTimeout, archiveLoadInterval, func() error { // An upload may have reached only some stores.
+			_, expectedEnd = s.openArchive(buckets).Archive.GetIndexRange()
+			if _, end := s.openArchive(buckets[1:3]).Archive.GetIndexRange(); end != expectedEnd {
+				return fmt.Errorf("the intact stores end at index %d, expected %d", end, expectedEnd)
+			}
+			return nil
+		})
 		checkFlips := func() {
 			for bit := range 8 * 120 { // These bytes include the first record of the catalog.
 				// The first store is given twice, like one that two validators share.

@@ -97,6 +97,7 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 		n.editConfig = func(p *process, config *replica.Config) {
 			model := simulated.New(judges, p.epoch.Validators, p.self)
 			config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
+				judged = require.Value(judged.LoadCase())
 				judgment, latency := model.Decide(judged)
 				r := p.requestsByID[judged.ProposalID]
 				r.recordVerdict(p.validator, judge.CheckJudgment(judged, judgment).Vote.GetVerdict())
@@ -200,6 +201,7 @@ func TestProposalThatOnlyAbsentValidatorsCanCommitWaitsUntilItsDeadline(t *testi
 						if slices.Contains(rejecters, p.node) {
 							errorModel.WrongRejectionRate = 1
 						}
+						judged = require.Value(judged.LoadCase())
 						judgment, _ := simulated.New(errorModel, p.epoch.Validators, p.self).Decide(judged)
 						p.requestsByID[judged.ProposalID].recordVerdict(p.validator, judgment.Vote.GetVerdict())
 						p.RunAfter(0, func() { done(judgment, nil) })

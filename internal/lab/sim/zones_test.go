@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
@@ -58,6 +59,7 @@ func (s *simulation) measureZoneLoss(c zoneCase, interval, phaseDuration time.Du
 		n.editConfig = func(p *process, config *replica.Config) {
 			model := simulated.New(simulated.NewDefaultConfig(), p.epoch.Validators, p.self)
 			config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
+				judged = require.Value(judged.LoadCase())
 				judgment, latency := model.Decide(judged)
 				r, verdict := p.requestsByID[judged.ProposalID], judge.CheckJudgment(judged, judgment).Vote.GetVerdict()
 				if r.recordVerdict(p.validator, verdict); verdict != pb.Verdict_VERDICT_ENDORSE {
