@@ -212,6 +212,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Fault runs on new seeds](measurements/fault-seeds.md)
 - [The fault table](measurements/fault-table.md)
 - [Faults on real processes with protocol version 6](measurements/faults-on-version-6.md)
+- [Faults after the redesigns of version 6](measurements/faults-after-the-redesigns.md)
 - [Checks after the last fix](measurements/final-checks.md)
 - [History on an S3 server, and an index of a billion entries](measurements/history-on-s3.md)
 - [Latency on separate machines](measurements/latency.md)
