@@ -8,7 +8,7 @@ Within the fault bounds, no run showed a lost or forked entry, a wrong commit, a
 
 ## Method
 
-Up to three runs shared three virtual CPUs on a busy host, so times are upper bounds. Run 14 had eight CPUs.
+Up to three runs shared three virtual CPUs on a busy host, so times are upper bounds. Runs 14 to 16 shared eight.
 
 - `declog chaos` and the recorder of the first check verify their own histories. The seeds were drawn beforehand.
 - Scripted runs are not seeded. Their load records each receipt and a hash of its evidence. One proposal in 12 is harmful, and the judges make no errors.
@@ -34,7 +34,9 @@ Up to three runs shared three virtual CPUs on a busy host, so times are upper bo
 | 11 | 740c45f3 | 4, 6/s, agents of 15 s | Compressible evidence from here on. One spool of 32 MiB truncated | All 77 were decided as expected, in at most 16.7 s |
 | 12 | 740c45f3 | As run 10 | As run 10, with 55 MiB in each spool | **77 of 181 had no decision within 100 s.** The others passed the sweep |
 | 13 | 740c45f3 | As run 11 | All spools truncated. After 40 s, all validators restarted in turn | **43 of 77 stayed pending**, also 22 s after the restarts |
-| 14 | e3723850 | As run 11, with a deadline of 30 s | All spools truncated | **48 were still pending 56 s later** |
+| 14 | e3723850 | As run 11, with a deadline of 30 s | All spools truncated | **48 of 77 had no decision within 100 s**, over three deadlines |
+| 15 | e3723850 | 12, 10/s, up to 0.8 s | 8 faults of the recorder with seed 21400415, and a liar | **1 of 132 rules failed**, in 1 of 6 cases: `explain` showed no withdrawal for a commit that was applied (entry 415) before its domain was suspended (591). The command omits that on purpose, and the rule does not allow for it. 2,084 entries, and at most 1 s to a commit |
+| 16 | e3723850 | 4 | Two killed, then `submit --collect --timeout 24s` | It ended after 24 s, which confirms the fix of V6-10 |
 
 Admission reopened by itself after every fault. Apart from runs 12 to 14, no scripted submission ended with an error.
 
@@ -44,7 +46,7 @@ Admission reopened by itself after every fault. Apart from runs 12 to 14, no scr
 - Validators of 0.5 refused 108 submissions with "the proposal's signature does not verify", all before the upgrade. The recorder sends a third of its requests as the plain result of `SignRequest`, which has a salt.
   `Submit` omits the salt for such validators, but `SignRequest` and `--print-request` ask none. The upgrade steps now say so.
 
-The recorder's attestor lacks the `[[store]]` that release 0.6 requires, so the gateways were not exercised.
+The recorder's attestor lacks the `[[store]]` that release 0.6 requires, so the gateways were not exercised, here or in run 15.
 
 ## The salt
 
@@ -64,6 +66,7 @@ The check did not decode shards, since `t+1` disks restore the evidence by desig
 ## Not checked
 
 - A loss of unsynced writes, more than 12 validators, relays, and rates above 20/s.
+- The fix of V6-190 on real processes.
 - Groups of clients, and a client's failover to members that it does not list.
 - Liars beside bundles in the spool, or during a rebuild. Whether the killed peers of runs 6 and 7 were decoding a part at that moment.
 - `audit` without running validators. `recover` made that check.
