@@ -15,6 +15,9 @@ One run without the mutants used 236 CPU-minutes in 37 minutes, so the cores wer
 | Race detector | 10 | All of the above, and `-p 2` |
 | Mutants | 9 to 15 | The race detector, and `-parallel 8` |
 
+Afterwards the simulator took 76 CPU-minutes, `cmd/declog` 41, and 167 of about 290 mutants 105. All stages together should need about 400, or 13 minutes on 32 cores after the installation of the tools.
+That is an estimate: the stages have only run one at a time. The mutants are now the largest part, because each compiles every package that depends on its patch.
+
 ## Choices
 
 - **Priorities instead of an order.** The simulator, the linters and the compiler have no timeouts, so they run with `chrt --idle` beside the clusters. A mutant's test runs at idle priority only if it is in the simulator:
