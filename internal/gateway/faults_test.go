@@ -98,9 +98,9 @@ func (u *faultyUpstream) getRecord(name string) (requestCount int, hasEffect boo
 }
 
 // checkRequest sends call, and compares the answer with the server's record of name.
-func (u *faultyUpstream) checkRequest(target *instance, name, call string) {
+func (u *faultyUpstream) checkRequest(target *instance, name, call string, headers ...string) {
 	earlierCount, _ := u.getRecord(name)
-	received, err := target.sendRequest(target.t.Context(), call)
+	received, err := target.sendRequest(target.t.Context(), call, headers...)
 	if err == nil && earlierCount > 0 && !slices.Contains([]status{statusCompleted, statusFailed, statusUnknown, statusUnavailable}, received.status) {
 		target.t.Errorf("a retry of the executed call %s has the status %q: %s", name, received.status, received.body)
 	} else if count, hasEffect := u.getRecord(name); received.status == statusCompleted && count == 0 || received.status == statusFailed && (count == 0 || hasEffect) {
@@ -132,7 +132,7 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
 	const instanceCount, callerCount, callsPerCaller, requestsPerCall = 3, 8, 5, 6
-	const maxLastSendCount, shortWaitSeconds, longWaitSeconds = 20, 1.5, 30
+	const maxLastSendCount, shortWaitHeader, longWaitSeconds = 20, "Prefer: wait=1.5", 30
 	deployment, cluster := startCluster(t.TempDir(), "../../cmd/declog/testdata/error-free-judges.toml")
 	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
 	f := newFixtureInCluster(t, deployment)
@@ -142,7 +142,7 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 	var instances [instanceCount]atomic.Pointer[instance]
 	var isKilled [instanceCount]*atomic.Bool
 	pauses := newSeededRandom(1)
-	startInstance := func(number int, waitSeconds float64) {
+	startInstance := func(number int) {
 		isDead := &atomic.Bool{}
 		injectFault := func(pb.ClaimKind, bool) error {
 			if pauses.drawBelow(10) == 0 {
@@ -156,12 +156,12 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 		isKilled[number] = isDead
 		instances[number].Store(f.startFaultyInstance(&faultyCluster{evictionCount: &evictionCount, injectFault: injectFault}, func(config *Config) {
 			server := config.HTTP["api"]
-			server.URL, config.WaitSeconds = upstream.url, waitSeconds
+			server.URL, config.WaitSeconds = upstream.url, longWaitSeconds
 			config.HTTP["api"] = server
 		}))
 	}
 	for number := range instances {
-		startInstance(number, shortWaitSeconds)
+		startInstance(number)
 	}
 
 	sendCall := func(name string, random *seededRandom) {
@@ -169,7 +169,7 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 		defer requests.Wait()
 		for range requestsPerCall {
 			target := instances[random.drawBelow(instanceCount)].Load()
-			requests.Go(func() { upstream.checkRequest(target, name, "PUT /files/approved/"+name+" {}") })
+			requests.Go(func() { upstream.checkRequest(target, name, "PUT /files/approved/"+name+" {}", shortWaitHeader) })
 			time.Sleep(time.Duration(random.drawBelow(3)) * 100 * time.Millisecond)
 		}
 	}
@@ -193,7 +193,7 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 		case 0:
 			number := faults.drawBelow(instanceCount)
 			isKilled[number].Store(true)
-			startInstance(number, shortWaitSeconds)
+			startInstance(number)
 		case 1:
 			suspension := f.submitAction(func(state governance.State) (*pb.SignedAction, error) {
 				return state.DraftSuspension("", domains.ToolCall)
@@ -207,14 +207,12 @@ func TestThreeGatewaysExecuteEachCallAtMostOnceUnderFaults(t *testing.T) {
 			evictionCount.Add(1)
 		}
 	}
-	// On starved CPUs, no request gets through its searches and its claim within shortWaitSeconds.
-	for number := range instances {
-		instances[number].Load().stop()
-		startInstance(number, longWaitSeconds)
-	}
-	for lastRandom, sendCount := newSeededRandom(3), 0; sendCount < maxLastSendCount; sendCount++ {
-		sendCall("last", lastRandom)
-		if requestCount, _ := upstream.getRecord("last"); requestCount > 0 {
+	// On starved CPUs, no request gets through its searches and its claim within the short wait.
+	// Each last call has one request, because a retry of a call with an unknown result takes the whole wait.
+	for number := range maxLastSendCount {
+		name := fmt.Sprint("last-", number)
+		upstream.checkRequest(instances[number%instanceCount].Load(), name, "PUT /files/approved/"+name+" {}")
+		if requestCount, _ := upstream.getRecord(name); requestCount > 0 {
 			break
 		}
 	}
