@@ -53,7 +53,15 @@ func TestRestartedAuthorRepeatsItsDeferredVoteWithoutItsJudge(t *testing.T) {
 // Under scarce memory, the judge and the check get cases without their evidence.
 func TestScarceMemoryChangesNoOutcome(t *testing.T) {
 	runScenario(t, func(s *simulation) {
+		unloadedCount := 0
 		s.startClusterWithConfig(committee{validatorCount: 4}, func(_ *process, config *replica.Config) {
+			startCall := config.Judge
+			config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
+				if judged.Bundle == nil {
+					unloadedCount++
+				}
+				startCall(judged, done)
+			}
 			config.MemoryBytes = 1 << 20                               // A few unpacked bundles exceed their share.
 			config.GetJudgeConcurrency = func(string) int { return 2 } // Further calls are queued.
 		})
@@ -67,6 +75,9 @@ func TestScarceMemoryChangesNoOutcome(t *testing.T) {
 			if outcome := submitted.waitForOutcome(commitDeadline); outcome != pb.Outcome_OUTCOME_COMMITTED {
 				s.failf("the outcome is %v, expected a commit", outcome)
 			}
+		}
+		if unloadedCount == 0 {
+			s.failf("each call of a judge had its bundle, expected some without")
 		}
 	})
 }

@@ -42,7 +42,9 @@ func TestEvidenceOfSlowJudgesLeavesMemory(t *testing.T) {
 					s.failf("%v has %d bytes in its spool with judges of %v", n, n.getSpoolBytes(), n.judgeLatency)
 				}
 			}
-			if s.runUntilAnswered(); callCounts[isSlow] <= callCounts[!isSlow] {
+			// Slow judges get the first bundles unpacked, and a burst can exceed that share beside fast ones.
+			maxPercent := map[bool]int{true: 15, false: 2}[isSlow]
+			if s.runUntilAnswered(); 100*callCounts[!isSlow] >= maxPercent*callCounts[isSlow] {
 				s.failf("with slow judges %t, %d calls had a bundle and %d had none", isSlow, callCounts[false], callCounts[true])
 			}
 		}

@@ -204,3 +204,21 @@ func TestFloodOfRefusalsHidesNoOmission(t *testing.T) {
 	h.requireOmission(genesistest.ClientName, true)
 	h.requireOmission(secondProposer, false)
 }
+
+// A validator of version 4 does not cite the item that fails an obligation.
+func TestUnsupportedObligationThatIsPendingAtTheUpgradeCitesTheNewestItem(t *testing.T) {
+	t.Parallel()
+	const kind, obligation = "policy-hash", 3
+	failed, older := newFact(kind, "fail", "edge", 2000), newFact(kind, "old pass", "edge", 3000)
+	for returned, isOmission := range map[*pb.Item]bool{older: true, newFact(kind, "new pass", "edge", 1000): false} {
+		h := newHarness(t, func(source *pb.Genesis) {
+			source.GetConfiguration().GetPolicies()[1].Obligations[obligation-1] = &pb.Obligation{
+				Name: "current", ItemKind: kind, Attestors: []string{"policy-registry"}, Predicate: "value.ok",
+			}
+		})
+		h.blockVersion = version4
+		h.observeBlock = func([]byte, *Result) { h.blockVersion = version6 } // Only the admission has version 4.
+		h.refuseWithItems([]*pb.Item{older, failed}, newCitingRejection(obligation, 0))
+		h.requireOmission(genesistest.ClientName, isOmission, returned)
+	}
+}
