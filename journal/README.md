@@ -232,6 +232,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [The last checks of release 0.5](measurements/release-0.5-checks.md)
 - [The reproduction scripts and the installation of release 0.4](measurements/reproductions-0.4.md)
 - [The changed tests of version 6](measurements/changed-tests-of-version-6.md)
+- [The changed tests after the redesigns](measurements/changed-tests-after-the-redesigns.md)
 - [Where the time goes in release 0.5](measurements/where-the-time-goes-0.5.md)
 - [Where the time goes in version 6](measurements/where-the-time-goes-6.md)
 - [The throughput roofline](measurements/roofline.md)
