@@ -9,9 +9,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -69,6 +71,12 @@ func TestSearchMarksEachCommitThatASuspensionWithdraws(t *testing.T) {
 func TestCommitWhoseStateCannotBeFetchedIsMarkedAsUnknown(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
+	// A request for the page would also fetch the commit's state.
+	for _, endIndex, _ := f.server.follower.listRecent(); endIndex < 2; _, endIndex, _ = f.server.follower.listRecent() {
+		if !clock.Sleep(f.ctx, 10*time.Millisecond) {
+			t.Fatalf("the follower has %d entries, expected 2", endIndex)
+		}
+	}
 	for _, stopValidator := range f.stopValidators {
 		stopValidator()
 	}
