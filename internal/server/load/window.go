@@ -20,8 +20,9 @@ const (
 	// The active ingresses share clusterBurstPerCore permits for each core of one validator, but each gets
 	// minBurstPerCore.
 	clusterBurstPerCore, minBurstPerCore, minBurstIngressCount = 80, 8, 4
-	// Each burstRoundTrip between the validators adds as many, up to the multiple maxDistanceFactor.
-	burstRoundTrip, maxDistanceFactor = 25 * time.Millisecond, 4
+	// Each burstRoundTrip between the validators adds as many, up to the multiple maxDistanceFactor. It is about one
+	// round within a region, so the open window admits the same rate at any distance, before it has measured a load.
+	burstRoundTrip, maxDistanceFactor = 10 * time.Millisecond, 12
 	// loadHeadroom is the multiple of its usual load that an open window admits beside a burst.
 	loadHeadroom = 2
 	// See getMinSize.
