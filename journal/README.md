@@ -31,6 +31,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [The waits in a round](decisions/round-waits.md)
 - [Short rounds on separate machines](decisions/short-rounds.md)
 - [Taking execution out of the round](decisions/execution-on-arrival.md)
+- [Dividing the round, and what shortens it](decisions/round-timeline.md)
 - [Verdicts leave one round before finality](decisions/irrevocable-blocks.md)
 - [One signature for a ballot and a block vote](decisions/shared-signatures.md)
 - [Sending blocks](decisions/block-dissemination.md)
@@ -111,6 +112,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 
 - [Evidence dissemination](decisions/evidence.md)
 - [Bundles of many items, and the unit of coding](decisions/bundle-format.md)
+- [A salt for all evidence](decisions/evidence-salt.md)
 - [The batch or the proposal as the unit of coding](decisions/coding-unit.md)
 - [CPU time on the evidence path](decisions/cpu-evidence.md)
 - [The evidence path with a rationale on every vote](decisions/evidence-path.md)
@@ -197,6 +199,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Byzantine behaviors and what they broke](decisions/adversaries.md)
 - [Simulator tests that depended on the schedule](decisions/schedule-independent-tests.md)
 - [Ports of local clusters](decisions/ports.md)
+- [Concurrent stages in CI, and the causes of flaky tests](decisions/ci-stages.md)
 - [Structure for a newcomer](decisions/structure.md)
 
 ## Measurements
