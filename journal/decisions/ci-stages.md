@@ -16,11 +16,12 @@ One run without the mutants used 236 CPU-minutes in 37 minutes, so the cores wer
 | Mutants | 9 to 15 | The race detector, and `-parallel 8` |
 
 Afterwards the simulator took 76 CPU-minutes, `cmd/declog` 41, and 167 of about 290 mutants 105. All stages together should need about 400, or 13 minutes on 32 cores after the installation of the tools.
-That is an estimate: the stages have only run one at a time. The mutants are now the largest part, because each compiles every package that depends on its patch.
+That estimate was too low. The first whole run took 24.7 minutes, on a host that withheld about a fifth of the CPU time: the mutants ended after 19, and the simulator had got only a third of its CPU time by then.
+It now runs at nice 19, above the mutants' compilers. The mutants are now the largest part, because each compiles every package that depends on its patch.
 
 ## Choices
 
-- **Priorities instead of an order.** The simulator, the linters and the compiler have no timeouts, so they run with `chrt --idle` beside the clusters. A mutant's test runs at idle priority only if it is in the simulator:
+- **Priorities instead of an order.** The simulator, the linters and the compiler have no timeouts, so they run at a low priority beside the clusters. A mutant's test runs at idle priority only if it is in the simulator:
   a starved test with a timeout would fail with another message, and the mutant would count as surviving.
 - **A network namespace for each test of a saved cluster.** Other addresses in `node.toml` would need no privilege, but would bypass the signed addresses that the tests are to cover. `go test` without root still uses the lock.
 - **A memory limit for the simulator.** A run with 64 validators has 0.7 GB of live data, three quarters of it files in memory and their synced copies. A GC percentage of 400 multiplied that by five, for 32 runs: 44 GB.
@@ -43,6 +44,7 @@ and the cache of 32 headers misses every time once there are more. That takes ti
 |---|---|---|---|
 | `no block was finalized for 2.05s` in `server/api`, under the race detector | A pause of an idle log | Not reproduced. A goroutine that only slept showed 9 pauses of 0.25 to 0.5 s in one run, and that test's leader timeout is 0.5 s. The answer is right and retryable, but the tests' RPC client never retried | `connectAs` retries the errors of a stall |
 | `TestEachKindOfFileSurvivesEachFault/read_error` took over 10 minutes | The cost of opening the archive | The fault injector returned a bare `EIO`, and the system a `PathError`. The offline reader took it for a network error and retried for 10 s, for each entry, until the next upload replaced the anchor | The injector returns a `PathError`, and the archive is opened once |
+| `TestCommitWhoseStateCannotBeFetched…` | | It stopped the validators before the page had received the commit | It waits for the entry |
 | `TestS3Source` | Load | The disk had 0.7% free, and SeaweedFS refuses writes below 1% | A minimum of 256 MiB |
 | `TestThreeGateways…`: no call reached the server | | Every request had 1.5 s for its searches and its claim, also those after the faults | The last call has 30 s |
 | A data race in `server/api`, in one of two runs | | The loop wrote a vote's rationale digest while a worker checked the same vote for a repeated attempt | The repetition has a copy |

@@ -75,7 +75,7 @@ The code also had a cheaper ledger, the wider stage, relays, and a leader that a
 ## Fourth set: commit 50095715 beside the limit
 
 This code had the leader's handover, the earlier wait for stragglers again, and relays only while they measure faster. The hosts lost 4% of their CPU time on average, and some lacked AVX-512.
-[Performance](../../docs/reference/performance.md#the-main-job) has every run. The limit is the prototype with `--omitted-work`, in three alternating runs.
+The runs had a p50 of 213, 228 and 201 ms and a p99 of 390, 416 and 368 ms. At 3,000/s those were 294 and 560 ms, and at 4,000/s 461 and 920 ms. The limit is the prototype with `--omitted-work`, in three alternating runs.
 
 **A decision takes about 10 rounds of 20 ms, and the limit is 9 rounds of 11.6 ms. The count of rounds is solved. Their length is not, and half of a round passes between the leader and its followers.**
 
@@ -135,3 +135,70 @@ Of the decisions, 3% took four blocks, 44% five, 49% six and 4% more.
 - **The handover did not help on these hosts.** In the second run, two leaders resigned in turn, and that run was the slowest. No run had a leader that stayed slow, so its gain on separate machines is not shown.
 - **At 4,000/s,** a round took 44 ms, a voter's execution 8.3 ms and its finalization 4.3 ms, while 28% of the CPU time was idle. That is one run on good hosts. The earlier sets did not hold that rate.
 - **Slow judges** no longer leave proposals undecided in 45 s, but the p99 beyond their time was 7.2 s, with rounds of 35 ms, 57 CPU-ms and 1.9 GB. One generator lagged by 2.5 s.
+
+## Fifth to eighth set: the round, and the hard cases
+
+[The timeline of a round](../decisions/round-timeline.md) divides the 9 ms, and has each option's gain by itself. These runs followed the code as it changed, each set on other hosts:
+
+| Code | Main job: p50; p99; round, ms | Limit on those hosts | Other runs |
+|---|---|---|---|
+| The fourth set's, with varied scheduling | 186; 351; 17.3 | 121; 179 | |
+| Spare processors and shared flushers, with further ballots varied | 167; 324; 16.2 | 137; 219 | At 4,000/s, 87% within 3 s |
+| The earlier lookahead, the salt and the frozen ledger | 171; 471; 15.2 | | Slow judges: 2.7 s beyond their time, with a spool that refused the small disks. Regions: 923; 1,327 ms |
+| Tallies in `Prepare`, the spool and the new admission | 133; 311; 12.1 | | Slow judges: 2.3 s. At 4,000/s, 98.7% within 3 s. At 12,000/s, 2,370/s within 2 s |
+
+## Ninth and tenth set: commits 14386a94 and 9e877e5e
+
+[Performance](../../docs/reference/performance.md#the-main-job) has every run. The ninth set has the busy hosts, and the tenth the quiet ones. The two commits differ in the product only by the window across regions.
+
+**On quiet hosts a decision takes about 10 rounds of 13 ms, and the limit is 9 rounds of 11 ms. The tail is now the load generators' and the bursts'.**
+
+| Medians at 2,000/s | Quiet hosts | Limit | Ratio | Busy hosts | Limit | Ratio | Target |
+|---|---|---|---|---|---|---|---|
+| p50, ms | 142 | 96 | 1.48 | 222 | 143 | **1.55** | 1.5 |
+| p99, ms | 312 | 127 | **2.5** | 691 | 211 | **3.3** | 2 |
+| Round, ms | 13.2 | 10.9 | 1.2 | 21.7 | 15.4 | 1.4 | |
+| Validators' CPU-ms per decision | 47 | 36 | 1.3 | 45 | 38 | 1.2 | |
+| Client's CPU-ms per proposal | 4.4 | 1.3 | | 4.5 | 1.4 | | 4.5 |
+
+### Phases
+
+From the second run on the quiet hosts, which had the worst p99. The columns are those of the fourth set.
+
+| Phase | Typical | Slowest 1% | Half of the machines | 90% | Last |
+|---|---|---|---|---|---|
+| The ingress validates and codes | 1.2 | 27 | 2.1 | 5.0 | 164 |
+| It waits for its next ballot | 6.7 | 38 | 7.6 | 11 | 24 |
+| From the ingress until a quorum has stored the evidence | 76 | 181 | 74 | 86 | 139 |
+| **From the ingress until the receipt** | **128** | **256** | 130 | 150 | 186 |
+| One round | 13.5 | 27 | | | |
+| Within it: until a quorum's ballots | 11 | 23 | | | |
+| A voter finalizes | 0.7 | 4.8 | 0.8 | 1.2 | 2.1 |
+| A voter executes the parent, during its sync | 0.7 | 8.0 | 0.8 | 1.5 | 5.7 |
+| A voter's whole vote | 1.7 | 27 | 2.2 | 5.6 | 73 |
+| The leader executes ahead | 5.7 | 19 | | | |
+
+| Share of the time | Mean | Half | 90% | Last | Leader |
+|---|---|---|---|---|---|
+| Computing, in the validator | 37% | 36% | 42% | 49% | 46% |
+| Sending, in the tunnel and other processes | 16% | 16% | 19% | 27% | 27% |
+| Waiting for the disk | 2% | 2% | 3% | 3% | 1% |
+| Waiting for a CPU that a neighbour holds | 3% | 2% | 9% | 24% | 1% |
+| Idle, waiting for the next block or message | 42% | 42% | 52% | 58% | 25% |
+| The single loop is busy | 36% | 33% | 51% | 96% | 67% |
+
+### Why the last were last, and what stands in the way
+
+- **Clients.** In that run one generator lagged by 182 ms and had a p99 of 900 ms, and the median one 272 ms. A burst of 300 takes 1.3 CPU-seconds on its generator, and the prototype's client a third of that.
+  Proposals in bursts of 100 or more had a p50 of 210 ms, and single ones 131. The median generator's p99 was 276, 272 and 253 ms in the three runs, which is still 2.1 times the limit.
+- **A slow first leader.** On the busy hosts it lost 31% and 32% of its CPU time in two runs, and resigned only after 4 and 10 s. In the second of them the p50 then fell from about 280 to 175 ms.
+- **At 4,000/s the slower processors are full.** In the eighth set, a quarter of the validators had under 20% of their CPU time idle and loops over 80% busy, and lacked the bundle for half of their verdicts.
+  The profile is flat: hashing takes 10%, system calls 8% and the collector 10%. The ledger's work has left the critical path, but has not shrunk.
+- **Slow judges fill the memory.** At the budget of 2 GB the collector took 16% of the CPU time, and 30% with gates and readers. Rounds took 38 and 58 ms.
+  Four hosts that lost a quarter to a half of their CPU time got over three quarters of their bundles seconds late. A proposal that needs them is widened, and pays a second judge time.
+  What fills the heap at full size is not profiled. On one machine, the API's waiting calls were the largest part.
+- **The new admission throttled a distant cluster**, exactly as the earlier one had. Its open window grew by one burst per 25 ms of round trip, up to four, which covers 1,280 permits, and 2,000/s need 1,900.
+  On the busy hosts, with two changes of the leader at the start, the p99 exceeded the timeout of 4 s. With one burst per 10 ms, refusals fell from 1,423 to 155 and the p99 from 2,338 to 1,629 ms on the quiet hosts, in one run each.
+  The old admission had 1,327 ms. The last seconds of the run had about 1,200 ms, so the start is what remains (V6-200).
+
+In the run with real faults, the two reading generators reported a rolled-back log once, at their start. That was a mistake of the method: the preceding run had used the same log ID, and left its pin in their directories.
