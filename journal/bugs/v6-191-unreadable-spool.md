@@ -1,14 +1,14 @@
-# V6-191: a bundle that is unreadable in the spool is not fetched again
+# V6-191: a bundle that was unreadable in the spool was not fetched again
 
 Found by a model [on real processes](../measurements/faults-after-the-redesigns.md), in runs 12 to 14.
 
-**State.** Open, and without a test.
+**Symptom.** Four validators had slow judges and 30 MiB in each spool. After all spools were truncated, over half of the proposals stayed pending, although their shards were durable.
+They were still pending after three deadlines, and after a restart of each validator. No validator logged the failed read. Nothing was lost or wrongly committed.
 
-**Symptom.** Four validators have slow judges and 30 MiB in each spool. After all spools are truncated, over half of the proposals stay pending, although their shards are durable. Later proposals commit.
-They were still pending after three deadlines, and 22 s after a restart of each validator. No run waited for their end. No validator logs the failed read.
-With one truncated spool, no proposal was delayed. Nothing was lost or wrongly committed.
+**Cause.** The record kept its unreadable bundle, so nothing pulled it again. A verdict whose check needed the bundle became an abstention with `EVIDENCE_MISSING`.
+That abstention was stored like any dissent, and so a restarted validator repeated it.
 
-**Cause, from the code.** The record keeps its unreadable bundle, so nothing pulls it again. `acceptResult` abstains with `EVIDENCE_MISSING` if its check needs the bundle, and `checkCitations` confirms nothing.
-Why the restart did not help is unknown.
+**Fix.** A failed read marks the bundle as lost, is logged, and pauses the writes to the spool for 10 s. The task keeps the verdict, the judge call or the confirmation that needed the bundle,
+requires it like a missing one, and repeats the read once it is back. After the judge timeout it abstains provisionally, as without a bundle.
 
-**A possible fix.** After a failed read, log it, drop the held bundle, require it again, and repeat the checks that needed it.
+**Tests.** `TestUnreadableSpoolsChangeNoOutcome` in the simulator, and `TestUnreadableBundleIsLoggedAndFetchedAgain`.

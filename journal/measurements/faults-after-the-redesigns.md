@@ -4,7 +4,7 @@ The second independent check, by a model that wrote none of the code. [The first
 Within the fault bounds, no run showed a lost or forked entry, a wrong commit, a vote without its text or a leak. Two bugs of the spool were found:
 
 - **V6-190, fixed.** Only the ingress spooled incompressible evidence (runs 4, 8 and 10).
-- **[V6-191](../bugs/v6-191-unreadable-spool.md), open.** A bundle that is unreadable in the spool is not fetched again (runs 12 to 14).
+- **[V6-191](../bugs/v6-191-unreadable-spool.md), fixed.** A bundle that was unreadable in the spool was not fetched again (runs 12 to 14).
 
 ## Method
 

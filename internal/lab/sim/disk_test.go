@@ -29,6 +29,8 @@ type disk struct {
 	// writeError and readError are returned by an operation with probability errorRate.
 	writeError, readError error
 	errorRate             float64
+	// hasUnreadableSpool makes each read of a spool file fail.
+	hasUnreadableSpool bool
 	// crash, if not nil, runs instead of the write that follows writesUntilCrash others.
 	crash            func()
 	writesUntilCrash int
@@ -65,6 +67,8 @@ func (p *process) injectDiskFault(operation errorfs.Op) error {
 		return errProcessStopped
 	case isWrite && d.writeError != nil && p.drawChance(d.errorRate):
 		return d.writeError
+	case operation.Kind == errorfs.OpFileReadAt && d.hasUnreadableSpool && strings.Contains(operation.Path, "spool"):
+		return io.ErrUnexpectedEOF
 	case operation.Kind == errorfs.OpFileReadAt && d.readError != nil && p.drawChance(d.errorRate):
 		d.hasDamage = true
 		return d.readError

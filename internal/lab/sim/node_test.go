@@ -299,7 +299,11 @@ func (p *process) newJudgeFunc() voting.JudgeFunc {
 	exact := simulated.New(simulated.Config{Seed: p.seed}, p.epoch.Validators, p.self)
 	noisy := simulated.New(simulated.Config{Seed: p.random.Uint64(), WrongRejectionRate: 0.4}, p.epoch.Validators, p.self)
 	return func(judged *justification.Case, done func(judge.Judgment, error)) {
-		judged = require.Value(judged.LoadCase())
+		judged, err := judged.LoadCase()
+		if err != nil {
+			p.RunAfter(0, func() { done(judge.Judgment{}, err) })
+			return
+		}
 		selected, source := exact, p.requestsByID[judged.ProposalID]
 		if source != nil && source.isBorderline {
 			selected = noisy

@@ -106,12 +106,15 @@ func (f *fetchRound) readOwnShard(next func()) {
 
 func (f *fetchRound) verifyHeldBundle(next func()) {
 	s, r := f.service, f.record
-	if r.held == nil || r.hasWrongPacking {
+	if !r.hasBundle() || r.hasWrongPacking {
 		next()
 		return
 	}
 	reserved := reservation{account: s.fetchAccount, size: r.attempt.GetEncoding().GetPackedSize(), isOrdered: true}
-	s.verifyInput(r, reserved, input{held: r.held}, func(result) { next() })
+	s.verifyInput(r, reserved, input{held: r.held}, func(result) {
+		s.dropUnreadableBundle(r)
+		next()
+	})
 }
 
 // hasMemoryForBundle avoids the transfers and the decoding of a bundle that would be dropped.

@@ -12,6 +12,8 @@ import (
 // heldBundle is a record's verified bundle in packed form, in memory or in the spool.
 //
 // Invariant: bytes from the spool are verified again like a push, so a faulty disk can lose a bundle but not change it.
+// A lost bundle is obtained again like a missing one, and takes its place in the same heldBundle, to which the
+// results of DetachBundle refer.
 type heldBundle struct {
 	contentSize    uint64
 	packedSize     int
@@ -20,18 +22,63 @@ type heldBundle struct {
 	isReplaced bool
 	// spoolElement is the record's element of spool.candidates, or nil.
 	spoolElement *list.Element
+	// isLost is set from the time at which the loop sees readErr until holdBundle.
+	isLost bool
 
-	// The loop holds mutex to write the fields below, and a job to read them.
+	// The loop holds mutex to write the location, and a job to read it and to write readErr.
 	mutex sync.Mutex
 	// resident is nil while the bundle is at extent.
 	resident *verifiedBundle
 	extent   spoolExtent
+	// readErr is the error of a read of extent.
+	readErr error
 }
 
 func (h *heldBundle) setLocation(resident *verifiedBundle, extent spoolExtent) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.resident, h.extent = resident, extent
+	h.resident, h.extent, h.readErr = resident, extent, nil
+}
+
+// recordReadError returns err, and keeps it unless the bundle has left extent.
+func (h *heldBundle) recordReadError(extent spoolExtent, err error) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.extent.segment == extent.segment && h.extent.offset == extent.offset {
+		h.readErr = err
+	}
+	return err
+}
+
+func (h *heldBundle) getReadError() error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.readErr
+}
+
+func (r *record) hasBundle() bool { return r.held != nil && !r.held.isLost }
+
+// HasBundle reports whether the attempt's bundle is held, and no read of it has failed. If one has, Require obtains
+// it again, after which the results of DetachBundle work as before.
+func (s *Service) HasBundle(attemptID signing.Digest) bool {
+	r := s.records[attemptID]
+	if r == nil {
+		return false
+	}
+	s.dropUnreadableBundle(r)
+	return r.hasBundle()
+}
+
+// dropUnreadableBundle follows each job that may have read the record's bundle.
+func (s *Service) dropUnreadableBundle(r *record) {
+	if !r.hasBundle() || r.held.resident != nil {
+		return
+	}
+	if err := r.held.getReadError(); err != nil {
+		s.dropPackedBundle(r)
+		r.held.isLost, r.hasWrongPacking = true, false
+		s.reportUnreadableBundle(r.id, err)
+	}
 }
 
 // loadBundle returns the packed form of h, and its contents if needsContents. It runs outside the loop.
@@ -43,12 +90,12 @@ func (c *codec) loadBundle(h *heldBundle, needsContents bool) (*verifiedBundle, 
 	if verified == nil {
 		data, err := extent.readBytes()
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, h.recordReadError(extent, err)
 		}
 		uncached := codec{maxBundleBytes: c.maxBundleBytes, cache: &itemCache{}}
 		verified, unpacked, err := uncached.unpackWithSalt(data, extent.salt, h.manifestDigest)
 		if err != nil {
-			return nil, nil, fmt.Errorf("unpack a bundle from the spool: %w", err)
+			return nil, nil, h.recordReadError(extent, fmt.Errorf("unpack a bundle from the spool: %w", err))
 		}
 		return verified, unpacked.bundle, nil
 	}
@@ -68,7 +115,7 @@ func (s *Service) holdBundle(r *record, account int, verified *verifiedBundle) {
 		}
 	} else {
 		s.dropPackedBundle(r)
-		r.held.isReplaced = true
+		r.held.isReplaced, r.held.isLost = !r.held.isLost, false
 	}
 	r.held.packedSize = verified.packed.getSize()
 	r.held.setLocation(verified, spoolExtent{})
@@ -77,9 +124,11 @@ func (s *Service) holdBundle(r *record, account int, verified *verifiedBundle) {
 
 // dropPackedBundle refunds the memory or the spool space of r.held. Jobs that have begun keep a resident bundle.
 func (s *Service) dropPackedBundle(r *record) {
-	if held := r.held; held.resident == nil {
+	switch held := r.held; {
+	case held.isLost:
+	case held.resident == nil:
 		s.spool.releaseExtent(held.extent)
-	} else {
+	default:
 		s.spool.removeCandidate(held)
 		s.shrinkRecord(r, held.resident.heldBytes)
 	}

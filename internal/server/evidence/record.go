@@ -70,7 +70,7 @@ func (r *record) needsShard() bool { return !r.hasShard && r.deferredShard == ni
 
 // isSettled reports whether no more data can be of use.
 func (r *record) isSettled() bool {
-	return r.isRemoved || r.isInvalid || r.held != nil && !r.needsShard() && (r.isChecked || !r.needsCheck)
+	return r.isRemoved || r.isInvalid || r.hasBundle() && !r.needsShard() && (r.isChecked || !r.needsCheck)
 }
 
 // Retain keeps the attempt's evidence until Release. The replica calls it when the attempt enters the ledger.

@@ -48,7 +48,7 @@ func (s *Service) isRedacted(entry *pb.Entry) bool {
 
 // serveBundle checks the items, not the manifest digest, because a push can take any item from the cache into a new bundle.
 func (s *Service) serveBundle(peer int, r *record, response *pb.PullResponse) {
-	if r == nil || r.held == nil || r.hasWrongPacking {
+	if r == nil || !s.HasBundle(r.id) || r.hasWrongPacking {
 		s.sendResponse(peer, response)
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // SpoolFile is a temporary file that is never synced. Close frees its space, and may overlap ReadAt.
@@ -39,8 +40,11 @@ type spool struct {
 	current   *spoolSegment
 	fileBytes uint64
 	isWriting bool
-	// retryAt is the end of the pause after a failed write.
+	// retryAt is the end of the pause after a failed write or read.
 	retryAt time.Duration
+	// unreadableCount counts the bundles whose read has failed. The next failure from nextWarningAt on is logged.
+	unreadableCount int
+	nextWarningAt   time.Duration
 }
 
 type spoolSegment struct {
@@ -88,6 +92,18 @@ func (p *spool) removeCandidate(held *heldBundle) {
 }
 
 func (p *spool) releaseExtent(extent spoolExtent) { extent.segment.useCount-- }
+
+// reportUnreadableBundle pauses the writes, so that a fetched bundle is read before the disk can lose it again.
+// It logs at most once per spoolRetryDelay, because a faulty disk loses all bundles at once.
+func (s *Service) reportUnreadableBundle(attemptID signing.Digest, err error) {
+	p, now := s.spool, s.config.Scheduler.GetElapsed()
+	p.retryAt = now + spoolRetryDelay
+	if p.unreadableCount++; now >= p.nextWarningAt {
+		p.nextWarningAt = now + spoolRetryDelay
+		s.config.Logger.Warn("pending evidence is unreadable in the spool, and is fetched from peers again",
+			"attempt", attemptID, "total_count", p.unreadableCount, "error", err)
+	}
+}
 
 // getFreeSpoolBytes returns 0 while writes fail.
 func (s *Service) getFreeSpoolBytes() uint64 {

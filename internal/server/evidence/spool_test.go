@@ -1,8 +1,11 @@
 package evidence
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
+	"log/slog"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -166,5 +169,30 @@ func TestIncompressibleContentsCountAsUnpacked(t *testing.T) {
 	}
 	if f.reader.RecycleBundle(s.id); f.reader.unpackedBytes != 0 {
 		t.Fatalf("%d bytes count as unpacked after RecycleBundle, expected 0", f.reader.unpackedBytes)
+	}
+}
+
+func TestUnreadableBundleIsLoggedAndFetchedAgain(t *testing.T) {
+	f := newSpoolFixture(t)
+	var output bytes.Buffer
+	f.reader.config.Logger = slog.New(slog.NewTextHandler(&output, nil))
+	f.recycleBundles(3)
+	clear(f.disk.files[0].data)
+	for index, s := range f.submissions {
+		if _, err := f.unpackFuncs[index](); err == nil || f.reader.HasBundle(s.id) {
+			t.Fatalf("bundle %d has the error %v after its erasure, expected one and a missing bundle", index, err)
+		}
+		f.requireFor(10*requireInterval, s, f.getAllValidators(), false, f.reader)
+	}
+	f.requireBundles()
+	if count := strings.Count(output.String(), "unreadable in the spool"); count != 1 {
+		t.Fatalf("the log has %d warnings, expected 1: %s", count, &output)
+	}
+	for _, s := range f.submissions {
+		f.reader.Release(s.id)
+	}
+	if f.runFor(2 * sweepInterval); f.disk.countOpenBytes() > 0 || f.reader.memory.held.usedBytes > 0 {
+		t.Fatalf("%d bytes remain on disk and %d in memory, expected 0",
+			f.disk.countOpenBytes(), f.reader.memory.held.usedBytes)
 	}
 }

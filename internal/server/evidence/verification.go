@@ -151,7 +151,7 @@ func (v *verification) reportResult() {
 
 func (v *verification) readNeeds() {
 	r := v.record
-	v.needsShard, v.needsBundle = r.needsShard(), r.held == nil && !r.isRemoved
+	v.needsShard, v.needsBundle = r.needsShard(), !r.hasBundle() && !r.isRemoved
 	if suppliesLateShard := r.isRemoved && v.needsShard && v.input.shard != nil; r.isSettled() && !suppliesLateShard {
 		v.input.packed, v.input.held = nil, nil
 	}
@@ -265,6 +265,13 @@ func (s *Service) applyResult(r *record, sender int, outcome result) {
 	r.isInvalid = r.isInvalid || outcome.isInvalid
 	isNewBundle := r.held == nil && outcome.verified != nil
 	switch {
+	case r.held != nil && r.held.isLost:
+		if outcome.verified != nil && !outcome.isHeld { // The Handler has had the contents, and reads r.held.
+			s.holdBundle(r, sender, outcome.verified)
+			s.spool.addCandidate(r)
+			recycleBuffer(outcome.contents.buffer)
+			r.hasWrongPacking = outcome.hasWrongPacking
+		}
 	// Bytes that are known to match the root replace others, so that pulls are served with them.
 	case isNewBundle, outcome.verified != nil && !outcome.isHeld && outcome.isRootConfirmed && r.hasWrongPacking:
 		s.holdBundle(r, sender, outcome.verified)

@@ -54,3 +54,21 @@ func (v *Voter) recycleBundle(t *task) {
 		t.judged.LoadBundle = v.evidence.RecycleBundle(t.id)
 	}
 }
+
+// awaitBundle calls repeatRead once the bundle, which the spool has lost, is back, or the task is removed.
+func (v *Voter) awaitBundle(t *task, repeatRead func()) {
+	t.failedReads = append(t.failedReads, repeatRead)
+	v.activateTask(t)
+}
+
+// lacksBundle reports whether the bundle has not arrived, or is lost and needed.
+func (t *task) lacksBundle() bool { return t.header == nil || len(t.failedReads) > 0 }
+
+func (v *Voter) repeatFailedReads(t *task) {
+	if reads := t.failedReads; len(reads) > 0 && (t.isRemoved || v.evidence.HasBundle(t.id)) {
+		t.failedReads = nil
+		for _, repeatRead := range reads {
+			repeatRead()
+		}
+	}
+}

@@ -42,6 +42,13 @@ func (v *Voter) startConfirming(t *task) {
 	t.isConfirming = true
 	var errs []error
 	v.readCase(t, func(judged *justification.Case) { errs = checkCitations(judged, candidates) }, func() {
+		if errs == nil && !t.isRemoved {
+			v.awaitBundle(t, func() {
+				t.isConfirming = false
+				v.startConfirming(t)
+			})
+			return
+		}
 		if t.isConfirming = false; t.isBundleRead {
 			v.recycleBundle(t)
 		}

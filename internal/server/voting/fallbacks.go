@@ -43,7 +43,7 @@ func (v *Voter) queueFallback(t *task, age time.Duration) {
 		(isReader && age >= time.Duration(1+checkGroup)*checkWideningDelay || age >= outsideCheckDelay)
 	// A bundle that arrived before its configuration is authenticated by a check.
 	needsCheck = needsCheck || t.judged != nil && !t.isAuthentic
-	lacksEvidence := t.shardSyncNumber == 0 || t.header == nil && isReader
+	lacksEvidence := t.shardSyncNumber == 0 || t.lacksBundle() && isReader
 	linkDelay := evidence.EstimateLinkDelay(attempt.Header.GetEncoding().GetPackedSize(), v.config.Log.Parameters)
 	if linkDelay > 0 && v.config.IsReceivingBulk != nil && !v.config.IsReceivingBulk() { // On an idle link, the push is not in transit.
 		linkDelay = 0

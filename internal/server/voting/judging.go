@@ -27,7 +27,7 @@ import (
 //	idle      !isJudgeStarted                   queued, by startJudging. A screened, inherited or repeated vote needs no call
 //	queued    call is in judgeQueue             running, by callJudge; idle, by withdrawQueuedCall
 //	running   judging != nil                    checking, when the judge returns; held, if the call has failed
-//	checking  acceptResult has a job            held
+//	checking  acceptResult has a job            held, once the bundle is readable
 //	held      heldResult != nil                 voted or failed, by releaseResult; idle, if a retry inherits the result
 //	failed    hasFinalError, or a retry timer   idle, by restartJudging
 //	voted     isBundleRead                      none
@@ -58,6 +58,8 @@ type judgment struct {
 	isJudgeStarted bool
 	// readerCount counts the jobs that read judged.
 	readerCount int
+	// failedReads holds the arguments of awaitBundle.
+	failedReads []func()
 	// checkTime is the result of estimateCheckTime.
 	checkTime time.Duration
 	// wasJudgeCalled means that a judge may still read judged, because a call with an error need not have ended.
@@ -128,7 +130,13 @@ func (v *Voter) callJudge(t *task) {
 		if v.judgeQueue.FinishCall(&t.call, err, v.config.GetElapsed()); t.isRemoved {
 			v.judgeQueue.RemoveCall(&t.call)
 		}
-		if isCanceled := t.isRemoved && v.findOwnCall(t) == nil; !isCanceled {
+		if err != nil && !t.isRemoved && !v.evidence.HasBundle(t.id) { // The judge has not got the case.
+			v.judgeQueue.RemoveCall(&t.call)
+			v.awaitBundle(t, func() {
+				v.restartJudging(t)
+				v.resumeSuccessor(t)
+			})
+		} else if isCanceled := t.isRemoved && v.findOwnCall(t) == nil; !isCanceled {
 			v.config.ObserveJudgment(judgment, err)
 			v.acceptResult(t, callResult{judgment: judgment, err: err, isCaseError: v.isCaseError(t, judgment.Vote.GetAbstentionReason(), err)})
 		}
@@ -155,7 +163,7 @@ func (v *Voter) checkJudgeTimeout(t *task, now time.Duration) {
 	switch {
 	case t.judging != nil && now-t.call.GetStartTime() >= timeout: // A call that is still queued is no failure of the judge.
 		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT))
-	case t.header == nil && v.isAsked(t) && now-t.admittedAt >= timeout:
+	case t.lacksBundle() && v.isAsked(t) && now-t.admittedAt >= timeout:
 		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING))
 	}
 }

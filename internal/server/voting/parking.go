@@ -64,7 +64,7 @@ func (v *Voter) isIdleUntil(t *task, until time.Duration) bool {
 		v.needsObjectionCheck(t) || len(v.listDueNotices(t, true)) > 0 {
 		return false
 	}
-	hasEvidence := t.shardSyncNumber != 0 && (t.header != nil || !v.isAsked(t))
+	hasEvidence := t.shardSyncNumber != 0 && (t.header != nil || !v.isAsked(t)) && len(t.failedReads) == 0
 	hasChecks := t.isChecked == t.isEvidenceChecked && (t.judged == nil || t.isAuthentic)
 	judgeTimeout := time.Duration(v.config.Log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond
 	return hasEvidence && hasChecks && (t.isJudgeStarted && until < t.judgeStartedAt+judgeTimeout || !v.needsJudgment(t))

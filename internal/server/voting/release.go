@@ -55,14 +55,16 @@ func (v *Voter) acceptResult(t *task, result callResult) {
 				v.config.Logger.Error("a repeated vote lacks its rationale, which the disk has lost", "error", readErr)
 			}
 		}
-		if checked, err = judge.LoadAndCheckJudgment(judged, result.judgment); err != nil {
-			checked.Vote = judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING)
-		} else if checked.Rationale != "" {
+		if checked, err = judge.LoadAndCheckJudgment(judged, result.judgment); checked.Rationale != "" {
 			result.rationale = rationale.Encrypt(key, judged.ProposalID, checked.Vote.GetVerdict(), checked.Rationale)
 		}
 	}, func() {
+		if err != nil && !t.isRemoved {
+			v.awaitBundle(t, func() { v.acceptResult(t, result) })
+			return
+		}
 		// The spool drops the bundle of a removed task. A retry that inherits the result checks it on its own bundle.
-		if checked.Vote != result.judgment.Vote && (err == nil || !t.isRemoved) {
+		if err == nil && checked.Vote != result.judgment.Vote {
 			result = callResult{judgment: checked, rationale: result.rationale}
 		}
 		v.holdResult(t, result)

@@ -60,7 +60,11 @@ func (v *Voter) startObjectionCheck(t *task) {
 			vote = judge.CheckObjections(loaded)
 		}
 	}, func() {
-		if t.isObjectionCheckStarted = vote != nil; vote != nil && !t.isRemoved {
+		switch {
+		case t.isRemoved:
+		case vote == nil:
+			v.awaitBundle(t, func() { t.isObjectionCheckStarted = false })
+		default:
 			v.setVote(t, vote)
 		}
 	})

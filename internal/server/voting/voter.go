@@ -152,6 +152,7 @@ func (v *Voter) removeTask(id signing.Digest) {
 		v.detachCall(t)
 		t.isRemoved, t.judged, t.earlyBundle = true, nil, nil
 		delete(v.tasks, id)
+		v.repeatFailedReads(t)
 	}
 }
 
@@ -367,6 +368,7 @@ func (v *Voter) Reconcile() {
 	for _, t := range v.orderedTasks {
 		switch {
 		case t.admitted != nil && isParticipating:
+			v.repeatFailedReads(t)
 			v.queueFallback(t, now-t.admittedAt)
 			v.completeCheck(t)
 			v.startJudging(t)
