@@ -4,7 +4,7 @@
 
 | ID | State | Bug |
 |---|---|---|
-| [V6-191](v6-191-unreadable-spool.md) | Open | a bundle that is unreadable in the spool is not fetched again |
+| [V6-191](v6-191-unreadable-spool.md) | Closed | a bundle that was unreadable in the spool was not fetched again |
 | [V6-100 to V6-102](v6-100-resignation-in-a-partition.md) | Open | the cost of a lost push; the resignation in a partition and the batch that was pushed twice are closed |
 | [V6-1](v6-1-eviction-trusts-trailers.md) | Closed | eviction deleted the last copy of a segment whose rows were corrupt |
 | [V6-2](v6-2-shared-store-counts-many-times.md) | Closed | one object store that all validators shared reported the maximum redundancy |
