@@ -1,5 +1,5 @@
-// Package readquota limits the rate at which a peer reads history, so that a faulty peer takes neither the disk nor
-// the network from the others.
+// Package readquota limits the rate at which a peer or a client reads history, so that it takes neither the disk, the
+// CPUs nor the network from the others.
 package readquota
 
 import (
@@ -15,12 +15,14 @@ const (
 	BurstTime = 2 * time.Second
 )
 
-// Quota is the token bucket of one peer. Its methods take the elapsed time of the loop.
+// Quota is the token bucket of one reader. Its methods take the elapsed time, and are safe for concurrent use.
 type Quota struct{ limiter *rate.Limiter }
 
 // New returns one of shareCount equal shares of ClusterRate.
-func New(shareCount int) Quota {
-	bytesPerSecond := ClusterRate / float64(max(shareCount, 1))
+func New(shareCount int) Quota { return NewWithRate(ClusterRate / float64(max(shareCount, 1))) }
+
+// NewWithRate returns a quota of bytesPerSecond.
+func NewWithRate(bytesPerSecond float64) Quota {
 	return Quota{rate.NewLimiter(rate.Limit(bytesPerSecond), int(bytesPerSecond*BurstTime.Seconds()))}
 }
 

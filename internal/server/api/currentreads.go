@@ -91,9 +91,7 @@ func (b *readBarrier) confirmConfiguration(ctx context.Context, backend *Backend
 	confirmUnderLease := func() bool {
 		if lease > 0 && backend.Replica.HasReadLease(lease) {
 			// After an error the freshness is unknown, and the barrier reports the cause.
-			freshness, _ = callOnLoop(ctx, backend, func(done func(replica.Freshness, error)) {
-				backend.Replica.ConfirmRead(func(result replica.Freshness) { done(result, nil) })
-			})
+			freshness = backend.confirmRead(ctx, backend.Replica.ConfirmRead)
 		}
 		return freshness != replica.FreshnessUnknown
 	}

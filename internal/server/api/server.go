@@ -22,6 +22,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/net/identity"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/escalations"
 	"github.com/pilgrim-cloud/declog/internal/server/judgeusage"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
@@ -56,6 +57,7 @@ type Backend struct {
 
 	// postedCounts holds the number of waiting callbacks of each reserved procedure.
 	postedCounts [len(reservedProcedures)]atomic.Int64
+	confirmer    readConfirmer
 }
 
 // Config connects a Server to its validator. All functions must be safe for concurrent use.
@@ -120,6 +122,7 @@ func NewServer(config Config) *Server {
 		rpc.NewHandlerOptions(),
 		connect.WithReadMaxBytes(int(max(getMaxRequestBytes(config.Log), maxActionRequestBytes))),
 		connect.WithInterceptors(observeHandler(config), connect.UnaryInterceptorFunc(chargeDecodedRequest)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(newReadPacer(runloop.GetCoreCount()).paceReads)),
 		connect.WithInterceptors(refuseUnverifiableAnswers(), connect.UnaryInterceptorFunc(barrier.enforceFreshness)),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(barrier.wrapHandler), attachEpochs(config.Log), attachChains(config)),
 		connect.WithInterceptors(config.Interceptors...),
