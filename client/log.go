@@ -28,6 +28,8 @@ const (
 	entriesPerTask = 256
 	// headPageCount bounds a page that is read mainly for its checkpoint, so that a backlog goes to readBacklog.
 	headPageCount = 256
+	// A follower's page grows up to maxFollowerPageCount, because each page takes some blocks and a certificate.
+	maxFollowerPageCount = 4096
 	// A backlog is read in chunks of entriesPerChunk, of which up to maxPendingChunks are ahead of the consumer.
 	entriesPerChunk  = 1024
 	maxPendingChunks = 8
@@ -67,7 +69,7 @@ func (c *Client) readToEnd(ctx context.Context, firstIndex uint64, findEnd func(
 	return func(yield func(*verify.Decision, error) bool) {
 		reader := &logReader{client: c, yield: yield, position: logPosition{nextIndex: firstIndex}}
 		knownSize := c.knownLogSize.Load()
-		if !reader.readPage(ctx, 0) || !reader.readBacklog(ctx) {
+		if !reader.readPage(ctx, headPageCount, 0) || !reader.readBacklog(ctx) {
 			return
 		}
 		logSize, err := findEnd()
@@ -85,17 +87,25 @@ func (c *Client) readToEnd(ctx context.Context, firstIndex uint64, findEnd func(
 func (c *Client) FollowLog(ctx context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
 	return func(yield func(*verify.Decision, error) bool) {
 		reader := &logReader{client: c, yield: yield, position: logPosition{nextIndex: firstIndex}}
-		for {
-			previousIndex, nextPoll := reader.position.nextIndex, time.After(minPollInterval)
-			if !reader.readPage(ctx, pollTime) || !reader.readBacklog(ctx) {
+		for pageCount := uint64(headPageCount); ; {
+			previousIndex, startedAt, nextPoll := reader.position.nextIndex, time.Now(), time.After(minPollInterval)
+			if !reader.readPage(ctx, pageCount, pollTime) || !reader.readBacklog(ctx) {
 				return
 			}
+			pageCount = computeFollowerPageCount(reader.position.nextIndex-previousIndex, time.Since(startedAt))
 			if reader.position.nextIndex == previousIndex {
 				reader.source = nil
 				<-nextPoll
 			}
 		}
 	}
+}
+
+// computeFollowerPageCount returns the entries that a follower reads in slowPageTime, if it reads entryCount in duration.
+// So one page covers the growth of a busy log, and pages stay small on a slow link.
+func computeFollowerPageCount(entryCount uint64, duration time.Duration) uint64 {
+	count := float64(entryCount) * float64(slowPageTime) / float64(max(duration, 1))
+	return uint64(min(max(count, headPageCount), maxFollowerPageCount))
 }
 
 // GetLogSize returns the largest verified log size among more validators than may lie.
@@ -158,8 +168,9 @@ type logReader struct {
 }
 
 // readPage yields the next page or an error, and reports whether the sequence continues.
-func (r *logReader) readPage(ctx context.Context, wait time.Duration) bool {
-	page, err := r.client.fetchPage(ctx, pageRequest{position: r.position, maxCount: headPageCount, wait: wait, source: r.selectSource()})
+func (r *logReader) readPage(ctx context.Context, maxCount uint64, wait time.Duration) bool {
+	request := pageRequest{position: r.position, maxCount: maxCount, wait: wait, source: r.selectSource()}
+	page, err := r.client.fetchPage(ctx, request)
 	if err == nil {
 		r.position.checkpoint = page.checkpoint
 	}

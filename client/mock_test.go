@@ -60,6 +60,8 @@ type mockLog struct {
 	evidence    []*pb.Evidence
 	pending     map[signing.Digest]pb.ProposalState
 	claimDenial pb.ClaimDenial
+	// honorsMaxCount is unset if each page has at most two entries.
+	honorsMaxCount bool
 }
 
 func newMockLog(resources ...string) *mockLog {
@@ -164,7 +166,11 @@ func (l *mockLog) ReadLog(_ context.Context, request *pb.ReadLogRequest) (*pb.Re
 		return nil, newMockError(connect.CodeUnavailable)
 	}
 	response := &pb.ReadLogResponse{Checkpoint: l.signCheckpoint(), ConsistencyProof: require.Value(l.tree.ConsistencyProof(request.GetKnownLogSize(), size))}
-	if end := min(first+2, size); first < end {
+	maxCount := uint64(2)
+	if l.honorsMaxCount {
+		maxCount = uint64(request.GetMaxCount())
+	}
+	if end := min(first+maxCount, size); first < end {
 		response.Range = &pb.EntryRange{FirstIndex: first, LeftHashes: l.hashRange(0, first), RightHashes: l.hashRange(end, size)}
 		for _, entry := range l.entries[first:end] {
 			response.Range.Entries = append(response.Range.Entries, signing.Marshal(entry))
