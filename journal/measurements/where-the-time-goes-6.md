@@ -12,6 +12,8 @@ One machine has neither real links nor hosts that lose CPU time, and cannot carr
 4. Do relays, the leader's wait for spare votes, its execution ahead and its handover pay on hosts that differ?
 5. Where do the 9 ms between a leader and its followers pass, and which changes of scheduling shorten them?
 6. Do the hard cases hold at full size: slow judges, readers and gates, overload, faults, regions and larger committees?
+- What fills the heap with slow judges and with readers, and who is saturated when everything runs at once? One machine cannot hold 64 validators with that backlog.
+- Does a change of the epoch at 2,000/s leave a proposal undecided? What limits 128 and 256 validators?
 
 ## First set: release 0.5 and the limit with bursts
 
