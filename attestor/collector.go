@@ -37,7 +37,7 @@ var ErrNoAddress = errors.New("attestor has no address")
 // Collector requests evidence as one client, and keeps a connection to each attestor. It is safe for concurrent use.
 // Its zero value has no addresses.
 type Collector struct {
-	key       signing.PrivateKey
+	key       signing.Key
 	addresses map[string]string
 
 	mutex       sync.Mutex
@@ -52,7 +52,7 @@ type connection struct {
 }
 
 // NewCollector takes a proposer's key, and the host:port of each attestor by its registered name. It connects on demand.
-func NewCollector(key signing.PrivateKey, addresses map[string]string) (*Collector, error) {
+func NewCollector(key signing.Key, addresses map[string]string) (*Collector, error) {
 	for name, address := range addresses {
 		if _, port, err := net.SplitHostPort(address); err != nil || port == "" || strings.Trim(port, "0123456789") != "" {
 			return nil, fmt.Errorf("address of attestor %q is %q, expected HOST:PORT", name, address)

@@ -37,7 +37,7 @@ func GetServerName(attestor string) string {
 
 // NewServerTLSConfig returns the TLS configuration of a server with the given keys, by attestor name.
 // It accepts any client key, so the handler must authorize the result of FindRequester.
-func NewServerTLSConfig(keys map[string]signing.PrivateKey) (*tls.Config, error) {
+func NewServerTLSConfig[K signing.Key](keys map[string]K) (*tls.Config, error) {
 	configs := map[string]*tls.Config{}
 	for name, key := range keys {
 		config, err := identity.NewServerConfig(key, func([]byte) error { return nil })

@@ -219,7 +219,13 @@ func (c *Client) submitClaim(ctx context.Context, claim *pb.Claim) (*verify.Deci
 		}
 	}
 	send := func(ctx context.Context, target *endpoint, _ []*sentRequest) (*verify.Decision, error) {
-		signed := signing.SignClaim(c.log.ID, c.key, claim, time.Now().UnixMilli()+c.GetLatestEpoch().Parameters.GetMaxProposalLifetimeMs()/2)
+		expiresAtMs := time.Now().UnixMilli() + c.GetLatestEpoch().Parameters.GetMaxProposalLifetimeMs()/2
+		signed, err := signing.SignWithKey(ctx, c.key, func(signer signing.Signer) *pb.SignedClaim {
+			return signing.SignClaim(c.log.ID, signer, claim, expiresAtMs)
+		})
+		if err != nil {
+			return nil, err
+		}
 		response, err := target.getService().SubmitClaim(ctx, &pb.SubmitClaimRequest{SignedClaim: signed})
 		if err != nil {
 			return nil, err

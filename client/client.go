@@ -13,6 +13,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/attestor"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/keystore"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -21,7 +22,7 @@ import (
 // Client is safe for concurrent use.
 type Client struct {
 	name     string
-	key      signing.PrivateKey
+	key      signing.Key
 	log      *genesis.Log
 	verifier *verify.Verifier
 	pool     *pool
@@ -53,7 +54,7 @@ func Open(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := signing.ReadKeyFile(config.KeyFile)
+	key, err := keystore.Open(context.Background(), config.KeyFile)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +80,7 @@ func Open(config Config) (*Client, error) {
 
 // New returns a client with the given name and key, which genesis or governance must have registered.
 // Each endpoint is the host:port of a validator's API. Unlike Open, it keeps its pinned checkpoint only in memory.
-func New(log *genesis.Log, name string, key signing.PrivateKey, endpoints []string) (*Client, error) {
+func New(log *genesis.Log, name string, key signing.Key, endpoints []string) (*Client, error) {
 	verifier := verify.New(log)
 	pool, err := newPool(verifier, key, endpoints)
 	if err != nil {
@@ -93,7 +94,7 @@ func New(log *genesis.Log, name string, key signing.PrivateKey, endpoints []stri
 
 // WithIdentity returns a client that signs proposals as another registered client. It shares the connections of c,
 // so the roles and the in-flight limits of c apply to its requests.
-func (c *Client) WithIdentity(name string, key signing.PrivateKey) *Client {
+func (c *Client) WithIdentity(name string, key signing.Key) *Client {
 	derived := *c
 	derived.name, derived.key = name, key
 	return &derived

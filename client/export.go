@@ -1,8 +1,13 @@
 package client
 
-import "github.com/pilgrim-cloud/declog/signing"
+import (
+	"context"
+
+	"github.com/pilgrim-cloud/declog/signing"
+)
 
 // SignExport signs the description of a part of an export. Equal descriptions have equal signatures under one key and log.
-func (c *Client) SignExport(description []byte) []byte {
-	return c.key.Sign(signing.Hash("export-part", c.log.ID[:], description))
+func (c *Client) SignExport(ctx context.Context, description []byte) ([]byte, error) {
+	message := signing.Hash("export-part", c.log.ID[:], description)
+	return c.key.SignMessage(ctx, message[:])
 }

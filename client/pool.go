@@ -45,7 +45,7 @@ type endpoint struct {
 
 // pool holds the connections and what the client has learned about each endpoint.
 type pool struct {
-	key      signing.PrivateKey
+	key      signing.Key
 	verifier *verify.Verifier
 	logID    string
 	// epochStore is nil unless the client was opened from a configuration file.
@@ -78,7 +78,7 @@ type pool struct {
 	retryCount, hedgeCount, overloadCount, verificationFailureCount atomic.Uint64
 }
 
-func newPool(verifier *verify.Verifier, key signing.PrivateKey, addresses []string) (*pool, error) {
+func newPool(verifier *verify.Verifier, key signing.Key, addresses []string) (*pool, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("endpoints is empty, expected at least one host:port")
 	}

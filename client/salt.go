@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"strconv"
 
@@ -27,15 +28,18 @@ func markUnknownSalt(request connect.AnyRequest, validatorVersion string, err er
 }
 
 // signProposal sets signed and salt. The caller holds the mutex.
-func (s *submission) signProposal(expiresAtMs int64) {
-	logID, key := s.client.log.ID, s.client.key
-	if s.omitsSalt {
-		signature := key.Sign(signing.BuildProposalMessage(logID, s.proposalID, expiresAtMs))
-		s.signed, s.salt = &pb.SignedProposal{Proposal: s.proposal, ExpiresAtMs: expiresAtMs, Signature: signature}, nil
-		return
-	}
-	s.salt = signing.DeriveSalt(logID, key, s.proposalID)
-	s.signed = signing.SignSaltedProposal(logID, key, s.proposal, s.salt, expiresAtMs)
+func (s *submission) signProposal(ctx context.Context, expiresAtMs int64) (err error) {
+	logID := s.client.log.ID
+	s.signed, err = signing.SignWithKey(ctx, s.client.key, func(signer signing.Signer) *pb.SignedProposal {
+		if s.omitsSalt {
+			s.salt = nil
+			signature := signer.Sign(signing.BuildProposalMessage(logID, s.proposalID, expiresAtMs))
+			return &pb.SignedProposal{Proposal: s.proposal, ExpiresAtMs: expiresAtMs, Signature: signature}
+		}
+		s.salt = signing.DeriveSalt(logID, signer, s.proposalID)
+		return signing.SignSaltedProposal(logID, signer, s.proposal, s.salt, expiresAtMs)
+	})
+	return err
 }
 
 // omitSalt lets clients be upgraded before their validators.

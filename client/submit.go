@@ -157,7 +157,7 @@ func (c *Client) SignRequest(request Request, detach bool) (*pb.SubmitRequest, e
 	if err != nil {
 		return nil, err
 	}
-	return submission.buildMessage(), nil
+	return submission.buildMessage(context.Background())
 }
 
 // checkAttestations verifies the attestors' signatures in a bundle, as a validator does before it admits a proposal.
@@ -227,14 +227,16 @@ func (s *submission) recordStorage() {
 
 // buildMessage signs for half of the allowed lifetime, which tolerates as much clock skew in one direction as in
 // the other. It reuses the signature while at least half of that remains, so that a hedge is the same attempt.
-func (s *submission) buildMessage() *pb.SubmitRequest {
+func (s *submission) buildMessage(ctx context.Context) (*pb.SubmitRequest, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	nowMs, lifetimeMs := time.Now().UnixMilli(), s.client.GetLatestEpoch().Parameters.GetMaxProposalLifetimeMs()
 	if s.signed.GetExpiresAtMs() < nowMs+lifetimeMs/4 {
-		s.signProposal(nowMs + lifetimeMs/2)
+		if err := s.signProposal(ctx, nowMs+lifetimeMs/2); err != nil {
+			return nil, err
+		}
 	}
-	return &pb.SubmitRequest{SignedProposal: s.signed, Evidence: s.bundle.GetEvidence(), Detach: s.detach, Salt: s.salt}
+	return &pb.SubmitRequest{SignedProposal: s.signed, Evidence: s.bundle.GetEvidence(), Detach: s.detach, Salt: s.salt}, nil
 }
 
 func (s *submission) compressMessage(message *pb.SubmitRequest) *pb.SubmitRequest {
@@ -348,7 +350,11 @@ func (s *submission) sendBundle(ctx context.Context, target *endpoint, current *
 		ctx, stopTracking = s.trackUpload(ctx, current)
 		defer stopTracking()
 	}
-	message := s.compressMessage(s.buildMessage())
+	message, err := s.buildMessage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	message = s.compressMessage(message)
 	message.ScannedRulesId = secrets.RulesID // submitRequest sends nothing that it or a concurrent call has not scanned.
 	response, err := target.getService().Submit(rpc.RequestProgress(ctx, func(progress rpc.Progress) {
 		if tracked.phase.Store(s.client.pool.recordProgress(target, progress)); progress == rpc.ProgressStored {

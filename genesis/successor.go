@@ -28,7 +28,7 @@ func (l *Log) BuildSuccessor(configuration *pb.Configuration, checkpoint *pb.Che
 }
 
 // SignSuccessor adds an operator's signature to source, a result of BuildSuccessor, or replaces that operator's earlier one.
-func SignSuccessor(source *pb.Genesis, key signing.PrivateKey) error {
+func SignSuccessor(source *pb.Genesis, key signing.KeySigner) error {
 	name, isOperator := (&Log{Configuration: source.GetConfiguration()}).FindOperatorByKey(key.GetPublicKey())
 	if !isOperator {
 		return errors.New("the key is not that of an operator")

@@ -56,14 +56,14 @@ func (s State) wrapAction(action *pb.Action, receipt *pb.Certificate) (*pb.Signe
 
 // Sign adds the signature of the operator who has key in log, or replaces that operator's earlier one.
 // A group of resolutions needs Draft.Sign.
-func Sign(log *genesis.Log, signed *pb.SignedAction, key signing.PrivateKey) error {
+func Sign(log *genesis.Log, signed *pb.SignedAction, key signing.KeySigner) error {
 	if signing.IsGroupMember(signed.GetAction()) {
 		return errIncompleteGroup
 	}
 	return addSignature(log, signed, key)
 }
 
-func addSignature(log *genesis.Log, signed *pb.SignedAction, key signing.PrivateKey) error {
+func addSignature(log *genesis.Log, signed *pb.SignedAction, key signing.KeySigner) error {
 	name, isOperator := log.FindOperatorByKey(key.GetPublicKey())
 	if attestor := genesis.GetSigningAttestor(signed.GetAction()); attestor != "" {
 		if name, _ = log.FindAttestorByKey(key.GetPublicKey()); name != attestor {

@@ -105,7 +105,7 @@ func (d *Draft) WriteFile(path string) error {
 }
 
 // Sign adds the signature of the operator or reviewer who has key, or replaces that signer's earlier one.
-func (d *Draft) Sign(key signing.PrivateKey) error {
+func (d *Draft) Sign(key signing.KeySigner) error {
 	if reviewer := d.Before.Log.FindReviewerByKey(key.GetPublicKey()); reviewer != nil {
 		for _, member := range d.ListActions() {
 			if err := d.Before.CheckReview(member.GetAction().GetResolution(), member.GetReceipt().GetEntry(), reviewer.Name); err != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 
 	"github.com/pilgrim-cloud/declog/internal/durable"
@@ -31,6 +32,7 @@ func WriteKeyFile(path string, key PrivateKey) error {
 }
 
 // ReadKeyFile loads an Ed25519 key in PKCS #8 PEM, as WriteKeyFile and OpenSSL write it.
+// Package keystore also opens keys in ssh-agent and Vault.
 func ReadKeyFile(path string) (PrivateKey, error) {
 	content, err := textfile.ReadFile(path, textfile.MaxSettingsBytes)
 	if err != nil {
@@ -40,16 +42,27 @@ func ReadKeyFile(path string) (PrivateKey, error) {
 	if block == nil {
 		return nil, fmt.Errorf("key file %s contains no PEM block", path)
 	}
-	if block.Type == "ENCRYPTED PRIVATE KEY" {
-		return nil, fmt.Errorf("key file %s is encrypted, expected an unencrypted key as from 'openssl pkey'", path)
-	}
-	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	key, err := ParseKeyBlock(block)
 	if err != nil {
 		return nil, fmt.Errorf("key file %s: %w", path, err)
 	}
+	return key, nil
+}
+
+// ParseKeyBlock returns the Ed25519 key of a PKCS #8 block.
+func ParseKeyBlock(block *pem.Block) (PrivateKey, error) {
+	if block.Type == "ENCRYPTED PRIVATE KEY" {
+		return nil, errors.New("is encrypted with a passphrase, expected an unencrypted key as from 'openssl pkey'")
+	} else if block.Type != "PRIVATE KEY" {
+		return nil, fmt.Errorf("has a PEM block of type %q, expected PRIVATE KEY", block.Type)
+	}
+	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	if err != nil {
+		return nil, err
+	}
 	key, isEd25519 := parsed.(ed25519.PrivateKey)
 	if !isEd25519 {
-		return nil, fmt.Errorf("key file %s holds a %T, expected an Ed25519 key", path, parsed)
+		return nil, fmt.Errorf("holds a %T, expected an Ed25519 key", parsed)
 	}
 	return PrivateKey(key), nil
 }

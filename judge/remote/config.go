@@ -114,7 +114,7 @@ func parseAddress(address, peerKey string) (pinnedAddress, error) {
 	return parsed, nil
 }
 
-type tlsConfigFunc func(key signing.PrivateKey, accept func(publicKey []byte) error) (*tls.Config, error)
+type tlsConfigFunc func(key signing.Key, accept func(publicKey []byte) error) (*tls.Config, error)
 
 // buildTLSConfig returns nil if no key is pinned.
 func (e pinnedAddress) buildTLSConfig(key signing.PrivateKey, newConfig tlsConfigFunc) (*tls.Config, error) {

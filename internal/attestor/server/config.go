@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/attestor/source"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
+	"github.com/pilgrim-cloud/declog/keystore"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -36,15 +38,15 @@ func ReadConfig(path string) (Config, error) {
 	return config, nil
 }
 
-func readKeys(directory string) (map[string]signing.PrivateKey, error) {
+func readKeys(ctx context.Context, directory string) (map[string]signing.Key, error) {
 	entries, err := os.ReadDir(directory)
 	if err != nil {
 		return nil, fmt.Errorf("key_directory: %w", err)
 	}
-	keys := map[string]signing.PrivateKey{}
+	keys := map[string]signing.Key{}
 	for _, entry := range entries {
 		if name, isKey := strings.CutSuffix(entry.Name(), ".key"); isKey {
-			if keys[name], err = signing.ReadKeyFile(filepath.Join(directory, entry.Name())); err != nil {
+			if keys[name], err = keystore.Open(ctx, filepath.Join(directory, entry.Name())); err != nil {
 				return nil, err
 			}
 		}
@@ -55,7 +57,7 @@ func readKeys(directory string) (map[string]signing.PrivateKey, error) {
 	return keys, nil
 }
 
-func checkRegistration(log *genesis.Log, name string, key signing.PrivateKey) error {
+func checkRegistration(log *genesis.Log, name string, key signing.Key) error {
 	if registered := log.FindAttestorKey(name); registered == nil || !bytes.Equal(registered.Bytes, key.GetPublicKey()) {
 		return fmt.Errorf("%s.key is not the registered key of an attestor %q", name, name)
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"regexp"
 	"slices"
@@ -17,10 +18,10 @@ import (
 
 // signItems returns the item with all records of answer. If that has the date of an approval and a denial contradicts it,
 // a second item repeats the denials with the current date, because only newer evidence withdraws an authorization.
-func (s *service) signItems(log *genesis.Log, obligations []*pb.Obligation, query source.Query, answer source.Answer) ([]*pb.AttestedItem, error) {
-	joined, err := s.signAnswer(log.ID, obligations, query, answer)
+func (s *service) signItems(ctx context.Context, log *genesis.Log, obligations []*pb.Obligation, query source.Query, answer source.Answer) ([]*pb.AttestedItem, error) {
+	joined, err := s.signAnswer(ctx, log.ID, obligations, query, answer)
 	if err == nil && len(answer.RecordsBySource) > 1 {
-		err = s.checkObjectionsRemain(log, obligations, query, answer, joined)
+		err = s.checkObjectionsRemain(ctx, log, obligations, query, answer, joined)
 	}
 	if err != nil {
 		return nil, err
@@ -36,7 +37,7 @@ func (s *service) signItems(log *genesis.Log, obligations []*pb.Obligation, quer
 	if len(denials) == 0 {
 		return []*pb.AttestedItem{joined}, nil
 	}
-	repeated, err := s.signRecords(log.ID, obligations, query, source.Answer{Records: denials, DependsOn: answer.DependsOn}, nil)
+	repeated, err := s.signRecords(ctx, log.ID, obligations, query, source.Answer{Records: denials, DependsOn: answer.DependsOn}, nil)
 	return []*pb.AttestedItem{joined, repeated}, err
 }
 
@@ -64,14 +65,14 @@ func isUnacceptedDecision(policy *pb.Policy, record justification.ObjectingRecor
 
 // checkObjectionsRemain returns an error if the records of one source contradict an obligation that joined meets.
 // Validators take the latest record of an item, but one system's record does not supersede another's, such as a hold.
-func (s *service) checkObjectionsRemain(log *genesis.Log, obligations []*pb.Obligation, query source.Query, answer source.Answer, joined *pb.AttestedItem) error {
+func (s *service) checkObjectionsRemain(ctx context.Context, log *genesis.Log, obligations []*pb.Obligation, query source.Query, answer source.Answer, joined *pb.AttestedItem) error {
 	joinedCase, err := buildCase(log, query, joined)
 	if err != nil {
 		return err
 	}
 	unmet := justification.ListUnmetObligations(joinedCase)
 	for name, records := range answer.RecordsBySource {
-		item, err := s.signAnswer(log.ID, obligations, query, source.Answer{Records: records, DependsOn: answer.DependsOn})
+		item, err := s.signAnswer(ctx, log.ID, obligations, query, source.Answer{Records: records, DependsOn: answer.DependsOn})
 		if err != nil {
 			return err
 		}

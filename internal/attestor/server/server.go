@@ -44,7 +44,7 @@ type Server struct {
 	LimitListener func(*http.Server, net.Listener) (net.Listener, error)
 
 	cluster Cluster
-	keys    map[string]signing.PrivateKey
+	keys    map[string]signing.Key
 	sources *source.Set
 	timeout time.Duration
 	logger  *slog.Logger
@@ -60,7 +60,7 @@ func New(ctx context.Context, config Config, cluster Cluster, logger *slog.Logge
 	if err != nil {
 		return nil, err
 	}
-	keys, err := readKeys(config.ResolvePath(config.KeyDirectory))
+	keys, err := readKeys(ctx, config.ResolvePath(config.KeyDirectory))
 	if err != nil {
 		return nil, err
 	}
@@ -192,7 +192,7 @@ func (s *service) attestChange(ctx context.Context, log *genesis.Log, query sour
 			query.Kind = kind
 			answer, err := s.sources.AnswerQuery(ctx, query)
 			if err == nil && len(answer.Records) > 0 {
-				items[index], err = s.signItems(log, obligations, query, answer)
+				items[index], err = s.signItems(ctx, log, obligations, query, answer)
 			} else if err == nil {
 				s.logger.Info("no record", "kind", kind, "client", query.Client, "caller", query.Caller, "resource", query.Change.GetResource(), "exclusions", answer.Exclusions)
 			}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -17,13 +18,13 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-func (s *service) signAnswer(logID signing.Digest, obligations []*pb.Obligation, query source.Query, answer source.Answer) (*pb.AttestedItem, error) {
-	return s.signRecords(logID, obligations, query, answer, answer.Records)
+func (s *service) signAnswer(ctx context.Context, logID signing.Digest, obligations []*pb.Obligation, query source.Query, answer source.Answer) (*pb.AttestedItem, error) {
+	return s.signRecords(ctx, logID, obligations, query, answer, answer.Records)
 }
 
 // signRecords dates the item before the sources were read, so that every change that they may have missed outdates it.
 // An item for a single use gets the time of the oldest approval in datingRecords instead, if there is one.
-func (s *service) signRecords(logID signing.Digest, obligations []*pb.Obligation, query source.Query, answer source.Answer, datingRecords []jsontext.Value) (*pb.AttestedItem, error) {
+func (s *service) signRecords(ctx context.Context, logID signing.Digest, obligations []*pb.Obligation, query source.Query, answer source.Answer, datingRecords []jsontext.Value) (*pb.AttestedItem, error) {
 	content, err := json.Marshal(answer.Records)
 	if err != nil {
 		return nil, err
@@ -50,7 +51,10 @@ func (s *service) signRecords(logID signing.Digest, obligations []*pb.Obligation
 		}
 		attestation.IssuedAtMs = approvedAt.UnixMilli()
 	}
-	return &pb.AttestedItem{Kind: query.Kind, Content: content, Attestation: bundle.SignAttestation(logID, s.keys[s.name], query.Kind, content, attestation)}, nil
+	return signing.SignWithKey(ctx, s.keys[s.name], func(signer signing.Signer) *pb.AttestedItem {
+		signed := bundle.SignAttestation(logID, signer, query.Kind, content, attestation)
+		return &pb.AttestedItem{Kind: query.Kind, Content: content, Attestation: signed}
+	})
 }
 
 func hasMember(records []jsontext.Value, name string) bool {

@@ -86,7 +86,7 @@ func (a *attestCommand) run(command *cobra.Command, app *console.Application, pa
 	if err != nil {
 		return err
 	}
-	file, err := a.AttestFile(log, path)
+	file, err := a.AttestFile(command.Context(), log, path)
 	if _, isUsage := errors.AsType[pipeline.MissingValueError](err); isUsage {
 		return console.NewUsageError("%v", err)
 	} else if err != nil {

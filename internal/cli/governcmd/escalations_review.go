@@ -18,6 +18,7 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	"github.com/pilgrim-cloud/declog/keystore"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -39,7 +40,7 @@ type reviewCommand struct {
 	isPiped  bool
 	input    *bufio.Scanner
 	cluster  *client.Client
-	key      signing.PrivateKey
+	key      signing.Key
 	state    governance.State
 	reviewer *genesis.Client
 }
@@ -135,7 +136,7 @@ func (r *reviewCommand) identifyReviewer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if r.key, err = signing.ReadKeyFile(config.KeyFile); err != nil {
+	if r.key, err = keystore.Open(ctx, config.KeyFile); err != nil {
 		return err
 	}
 	if r.state, err = r.cluster.GetGovernance(ctx); err != nil {
@@ -223,7 +224,7 @@ func (r *reviewCommand) reviewEscalations(ctx context.Context, escalations []*ve
 	if err != nil {
 		return err
 	}
-	if err := draft.Sign(r.key); err != nil {
+	if err := signing.UseKey(ctx, r.key, draft.Sign); err != nil {
 		return err
 	}
 	if r.outputPath != "" {
@@ -266,7 +267,7 @@ func (r *reviewCommand) reviewDraft(ctx context.Context) error {
 	if answer, _, err := r.readAnswer(ctx, draft.ListEscalations(), drafted, answerSkip); err != nil || answer == answerSkip {
 		return err
 	}
-	if err := draft.Sign(r.key); err != nil {
+	if err := signing.UseKey(ctx, r.key, draft.Sign); err != nil {
 		return err
 	}
 	if err := r.writeDraft(draft, r.draftPath); err != nil || draft.CountMissingSignatures() > 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/keystore"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -76,7 +77,7 @@ func (f *actionFlags) runAction(command *cobra.Command, app *console.Application
 			return err
 		}
 		draft.Signed.Action.AbandonsRationales = f.abandonsRationales
-		if err := signDraft(draft, f.keyPaths); err != nil {
+		if err := signDraft(ctx, draft, f.keyPaths); err != nil {
 			return err
 		}
 		if f.draftPath != "" {
@@ -96,13 +97,13 @@ func wrapDraft(state governance.State) func(*pb.SignedAction, error) (*governanc
 	}
 }
 
-func signDraft(draft *governance.Draft, keyPaths []string) error {
+func signDraft(ctx context.Context, draft *governance.Draft, keyPaths []string) error {
 	for _, path := range keyPaths {
-		key, err := signing.ReadKeyFile(path)
+		key, err := keystore.Open(ctx, path)
 		if err != nil {
 			return err
 		}
-		if err := draft.Sign(key); err != nil {
+		if err := signing.UseKey(ctx, key, draft.Sign); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
@@ -206,12 +207,12 @@ func newSignDraftCommand(app *console.Application) *cobra.Command {
 	readDraft := addGenesisFlag(command)
 	keyPaths := command.Flags().StringArray("key", nil, "operator key `FILE`")
 	cobra.CheckErr(command.MarkFlagRequired("key"))
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
+	command.RunE = func(command *cobra.Command, arguments []string) error {
 		draft, err := readDraft(arguments[0])
 		if err != nil {
 			return err
 		}
-		if err := signDraft(draft, *keyPaths); err != nil {
+		if err := signDraft(command.Context(), draft, *keyPaths); err != nil {
 			return err
 		}
 		return saveDraft(app, draft, arguments[0])

@@ -14,8 +14,8 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	"github.com/pilgrim-cloud/declog/internal/operator/collection"
+	"github.com/pilgrim-cloud/declog/keystore"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // inheritedFlags state what a profile otherwise inherits from the previous one.
@@ -104,8 +104,8 @@ func (h logHistory) checkReaderRole(log *genesis.Log) error {
 	if err != nil {
 		return err
 	}
-	key, err := signing.ReadKeyFile(config.KeyFile)
-	if err == nil && !log.FindClientByKey(key.GetPublicKey()).HasRole(pb.Role_ROLE_READER) {
+	key, err := keystore.ReadFile(config.KeyFile)
+	if err == nil && !log.FindClientByKey(key.PublicKey).HasRole(pb.Role_ROLE_READER) {
 		return fmt.Errorf("the client of %s lacks the reader role", h.configPath)
 	}
 	return err

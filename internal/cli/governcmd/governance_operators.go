@@ -10,6 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
+	"github.com/pilgrim-cloud/declog/keystore"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -56,16 +57,21 @@ func newPrepareOperatorCommand(app *console.Application) *cobra.Command {
 		Long:    "The owner of the key runs it. The current operators pass the file to apply or draft with --operator.",
 		Example: "  declog governance prepare-operator security --genesis genesis.json --key operator.key --output operator.json",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, arguments []string) error {
+		RunE: func(command *cobra.Command, arguments []string) error {
 			log, err := genesis.ReadFile(genesisPath)
 			if err != nil {
 				return err
 			}
-			key, err := signing.ReadKeyFile(keyPath)
+			key, err := keystore.Open(command.Context(), keyPath)
 			if err != nil {
 				return err
 			}
-			member := genesis.ProveOperatorKey(log.ID, &pb.Operator{Name: arguments[0], PublicKey: key.GetPublicKey()}, key)
+			member, err := signing.SignWithKey(command.Context(), key, func(signer signing.Signer) *pb.ProvenOperator {
+				return genesis.ProveOperatorKey(log.ID, &pb.Operator{Name: arguments[0], PublicKey: key.GetPublicKey()}, signer)
+			})
+			if err != nil {
+				return err
+			}
 			if err := textfile.WriteMessage(outputPath, member, 0o644); err != nil || !app.JSONOutput {
 				return err
 			}

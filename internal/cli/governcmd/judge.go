@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/operator/conformance"
 	"github.com/pilgrim-cloud/declog/judge/remote"
+	"github.com/pilgrim-cloud/declog/keystore"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -34,7 +35,7 @@ func newJudgeCheckCommand(app *console.Application) *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			var key signing.PrivateKey
 			if keyPath != "" {
-				if key, err = signing.ReadKeyFile(keyPath); err != nil {
+				if key, err = keystore.LoadPrivateKey(command.Context(), keyPath); err != nil {
 					return err
 				}
 			}

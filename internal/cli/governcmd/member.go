@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
+	"github.com/pilgrim-cloud/declog/keystore"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -38,8 +39,8 @@ An existing one keeps the fields that are not given.`,
 		Example: "  declog member prepare validator-64 --genesis genesis.json --key validator.key --output member.json \\\n" +
 			"    --lineage lineage-0 --weight 1 --peer-address host:7400 --api-address host:7401",
 		Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, arguments []string) error {
-			key, err := signing.ReadKeyFile(keyPath)
+		RunE: func(command *cobra.Command, arguments []string) error {
+			key, err := keystore.LoadPrivateKey(command.Context(), keyPath)
 			if err != nil {
 				return err
 			}
@@ -133,7 +134,7 @@ func simulateChange(ctx context.Context, app *console.Application, cluster *clie
 	}
 	draft, err := wrapDraft(state)(state.DraftChange("simulated membership change", operations...))
 	if err == nil {
-		err = signDraft(draft, deployment.ListOperatorKeyPaths(state.Log))
+		err = signDraft(ctx, draft, deployment.ListOperatorKeyPaths(state.Log))
 	}
 	if err != nil {
 		return err

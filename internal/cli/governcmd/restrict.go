@@ -14,7 +14,7 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
-	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/keystore"
 )
 
 func NewRestrictionsCommand(app *console.Application) *cobra.Command {
@@ -29,11 +29,11 @@ func (f *actionFlags) findSigningAttestor(state governance.State) (string, error
 	if len(f.keyPaths) == 0 {
 		return "", nil
 	}
-	key, err := signing.ReadKeyFile(f.keyPaths[0])
+	key, err := keystore.ReadFile(f.keyPaths[0])
 	if err != nil {
 		return "", err
 	}
-	name, _ := state.Log.FindAttestorByKey(key.GetPublicKey())
+	name, _ := state.Log.FindAttestorByKey(key.PublicKey)
 	return name, nil
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/internal/operator/collection"
-	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/keystore"
 )
 
 // defaultSampleTimeout allows for a search of all observations, and one request for each sampled case.
@@ -81,7 +81,7 @@ func newSampleLabelCommand(app *console.Application) *cobra.Command {
 	keyPath := command.Flags().String("key", "", "sign with this operator key `FILE`")
 	cobra.CheckErr(command.MarkFlagRequired("key"))
 	return bindSampleRunner(command, func(ctx context.Context, cluster *client.Client, sample *collection.Sample, arguments []string) error {
-		key, err := signing.ReadKeyFile(*keyPath)
+		key, err := keystore.Open(ctx, *keyPath)
 		if err != nil {
 			return err
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
+	"github.com/pilgrim-cloud/declog/keystore"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -41,7 +42,7 @@ So each operator repeats the command with its own key. docs/operations/successor
 		RunE: func(command *cobra.Command, _ []string) error {
 			if s.genesisPath != "" {
 				return app.RunWithVerifier(s.genesisPath, func(verifier *verify.Verifier) error {
-					return s.writeSuccessor(verifier, governance.State{Log: verifier.GetLatestEpoch().GetRoot()})
+					return s.writeSuccessor(command.Context(), verifier, governance.State{Log: verifier.GetLatestEpoch().GetRoot()})
 				})
 			}
 			return s.cluster.CallCluster(command, func(ctx context.Context, cluster *client.Client) error {
@@ -49,7 +50,7 @@ So each operator repeats the command with its own key. docs/operations/successor
 				if err != nil {
 					return fmt.Errorf("read the old log's configuration: %w", err)
 				}
-				return s.writeSuccessor(cluster.GetVerifier(), state)
+				return s.writeSuccessor(ctx, cluster.GetVerifier(), state)
 			})
 		},
 	}
@@ -71,7 +72,7 @@ So each operator repeats the command with its own key. docs/operations/successor
 }
 
 // writeSuccessor takes the latest state that has survived in full.
-func (s *successorCommand) writeSuccessor(verifier *verify.Verifier, surviving governance.State) error {
+func (s *successorCommand) writeSuccessor(ctx context.Context, verifier *verify.Verifier, surviving governance.State) error {
 	predecessor, err := s.readReceipts(verifier, surviving)
 	if err != nil {
 		return err
@@ -95,11 +96,12 @@ func (s *successorCommand) writeSuccessor(verifier *verify.Verifier, surviving g
 		if len(source.GetPredecessor().GetSignatures()) >= int(source.GetConfiguration().GetOperators().GetThreshold()) {
 			break // A further signature would change the log ID.
 		}
-		key, err := signing.ReadKeyFile(path)
+		key, err := keystore.Open(ctx, path)
 		if err != nil {
 			return err
 		}
-		if err := genesis.SignSuccessor(source, key); err != nil {
+		sign := func(signer signing.KeySigner) error { return genesis.SignSuccessor(source, signer) }
+		if err := signing.UseKey(ctx, key, sign); err != nil {
 			return fmt.Errorf("--key %s: %w", path, err)
 		}
 	}

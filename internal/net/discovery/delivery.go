@@ -40,7 +40,7 @@ func formatDeliveryProtocol(logID signing.Digest) string {
 func acceptAnyKey([]byte) error { return nil }
 
 // DialReceiver connects to the Receiver on the peer port at address. The handshake fails for another log or protocol version.
-func DialReceiver(ctx context.Context, key signing.PrivateKey, address string, logID signing.Digest, checkServerKey func([]byte) error) (net.Conn, error) {
+func DialReceiver(ctx context.Context, key signing.Key, address string, logID signing.Digest, checkServerKey func([]byte) error) (net.Conn, error) {
 	config, err := identity.NewClientConfig(key, checkServerKey)
 	if err != nil {
 		return nil, err
@@ -67,7 +67,7 @@ func findLastCommonEpoch(request *pb.EpochDeliveryRequest, known *genesis.Log) u
 }
 
 // DeliverEpochs gives the peer port at address the next proofs of known that it lacks. isCurrent reports that it lacked none.
-func DeliverEpochs(ctx context.Context, key signing.PrivateKey, address string, known *genesis.Log) (isCurrent bool, err error) {
+func DeliverEpochs(ctx context.Context, key signing.Key, address string, known *genesis.Log) (isCurrent bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	conn, err := DialReceiver(ctx, key, address, known.ID, acceptAnyKey)
@@ -105,7 +105,7 @@ type Receiver struct {
 
 // NewReceiver returns a Receiver that passes the start of the latest verified epoch of each delivery to onReceive,
 // and genesis.ErrConflictingEpochEnds, with the certificate of the conflicting proof, to onFork.
-func NewReceiver(key signing.PrivateKey, known *genesis.Log, onReceive func(latest *genesis.Log, hasSenderDeparted bool), onFork func(error, *pb.QuorumCertificate)) (*Receiver, error) {
+func NewReceiver(key signing.Key, known *genesis.Log, onReceive func(latest *genesis.Log, hasSenderDeparted bool), onFork func(error, *pb.QuorumCertificate)) (*Receiver, error) {
 	config, err := identity.NewServerConfig(key, acceptAnyKey)
 	if err != nil {
 		return nil, err

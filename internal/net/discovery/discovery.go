@@ -23,12 +23,12 @@ const (
 
 // FetchEpochs asks the API at address for the epochs after known, and returns the start of the latest that it could
 // verify, also with an error. The server may have any key: the request holds no secret, and proofs need no trust.
-func FetchEpochs(ctx context.Context, key signing.PrivateKey, address string, known *genesis.Log) (*genesis.Log, error) {
+func FetchEpochs(ctx context.Context, key signing.Key, address string, known *genesis.Log) (*genesis.Log, error) {
 	return fetchEpochs(ctx, key, address, known, acceptAnyKey)
 }
 
 // FetchEpochsFromMember is FetchEpochs, but returns known if the server has departed by the latest epoch.
-func FetchEpochsFromMember(ctx context.Context, key signing.PrivateKey, address string, known *genesis.Log) (*genesis.Log, error) {
+func FetchEpochsFromMember(ctx context.Context, key signing.Key, address string, known *genesis.Log) (*genesis.Log, error) {
 	var serverKey atomic.Value
 	latest, err := fetchEpochs(ctx, key, address, known, func(publicKey []byte) error {
 		serverKey.Store(publicKey)
@@ -47,7 +47,7 @@ func hasDeparted(log *genesis.Log, publicKey []byte) bool {
 	return !isMember && log.FindFormerOrCurrentValidator(publicKey) != nil
 }
 
-func fetchEpochs(ctx context.Context, key signing.PrivateKey, address string, known *genesis.Log, checkServerKey func([]byte) error) (*genesis.Log, error) {
+func fetchEpochs(ctx context.Context, key signing.Key, address string, known *genesis.Log, checkServerKey func([]byte) error) (*genesis.Log, error) {
 	transport, err := rpc.NewTransport(key, checkServerKey)
 	if err != nil {
 		return known, err

@@ -5,6 +5,8 @@
 package identity
 
 import (
+	"context"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -12,21 +14,31 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
+// tlsSigner is a crypto.Signer. That has no context, so only the key's own timeout bounds a call.
+type tlsSigner struct{ key signing.Key }
+
+func (s tlsSigner) Public() crypto.PublicKey { return ed25519.PublicKey(s.key.GetPublicKey()) }
+
+func (s tlsSigner) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, error) {
+	return s.key.SignMessage(context.Background(), message)
+}
+
 // NewCertificate returns a self-signed certificate for key in DER encoding.
-func NewCertificate(key signing.PrivateKey) ([]byte, error) {
+func NewCertificate(key signing.Key) ([]byte, error) {
 	template := &x509.Certificate{
 		Subject:   pkix.Name{CommonName: "declog"},
 		NotBefore: time.Unix(0, 0),
 		NotAfter:  time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC), // RFC 5280: no expiry.
 		KeyUsage:  x509.KeyUsageDigitalSignature,
 	}
-	privateKey := ed25519.PrivateKey(key)
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
+	signer := tlsSigner{key}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, signer.Public(), signer)
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
 	}
@@ -34,7 +46,7 @@ func NewCertificate(key signing.PrivateKey) ([]byte, error) {
 }
 
 // NewServerConfig returns a configuration that completes a handshake only with a client whose key accept allows.
-func NewServerConfig(key signing.PrivateKey, accept func(publicKey []byte) error) (*tls.Config, error) {
+func NewServerConfig(key signing.Key, accept func(publicKey []byte) error) (*tls.Config, error) {
 	config, err := newConfig(key, accept)
 	if err != nil {
 		return nil, err
@@ -45,7 +57,7 @@ func NewServerConfig(key signing.PrivateKey, accept func(publicKey []byte) error
 }
 
 // NewClientConfig returns a configuration that completes a handshake only with a server whose key accept allows.
-func NewClientConfig(key signing.PrivateKey, accept func(publicKey []byte) error) (*tls.Config, error) {
+func NewClientConfig(key signing.Key, accept func(publicKey []byte) error) (*tls.Config, error) {
 	config, err := newConfig(key, accept)
 	if err != nil {
 		return nil, err
@@ -63,14 +75,14 @@ func GetPeerKey(state *tls.ConnectionState) []byte {
 	return key
 }
 
-func newConfig(key signing.PrivateKey, accept func(publicKey []byte) error) (*tls.Config, error) {
+func newConfig(key signing.Key, accept func(publicKey []byte) error) (*tls.Config, error) {
 	certificate, err := NewCertificate(key)
 	if err != nil {
 		return nil, err
 	}
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: ed25519.PrivateKey(key)}},
+		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: tlsSigner{key}}},
 		// Full-size records from the start: fewer system calls for evidence bundles.
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {

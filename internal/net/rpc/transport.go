@@ -13,7 +13,7 @@ import (
 const dialTimeout = 5 * time.Second
 
 // NewTransport returns HTTP/2 connections over mutual TLS to the servers whose key accept allows.
-func NewTransport(key signing.PrivateKey, accept func(publicKey []byte) error) (*http.Transport, error) {
+func NewTransport(key signing.Key, accept func(publicKey []byte) error) (*http.Transport, error) {
 	tlsConfig, err := identity.NewClientConfig(key, accept)
 	if err != nil {
 		return nil, err

@@ -94,7 +94,7 @@ func (s *Sample) ReadNewLabels(path string) (map[uint64]bool, error) {
 }
 
 // SubmitLabels appends one entry for each label, signed by one operator's key, and adds them to s.Labels.
-func (s *Sample) SubmitLabels(ctx context.Context, cluster *client.Client, labels map[uint64]bool, key signing.PrivateKey) error {
+func (s *Sample) SubmitLabels(ctx context.Context, cluster *client.Client, labels map[uint64]bool, key signing.Key) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(exportConcurrency)
 	for _, index := range slices.Sorted(maps.Keys(labels)) {
@@ -105,7 +105,7 @@ func (s *Sample) SubmitLabels(ctx context.Context, cluster *client.Client, label
 			}
 			signed, err := governance.State{Log: s.log}.DraftLabel("calibration sample", observation, labels[index])
 			if err == nil {
-				err = governance.Sign(s.log, signed, key)
+				err = signing.UseKey(ctx, key, func(signer signing.KeySigner) error { return governance.Sign(s.log, signed, signer) })
 			}
 			if err == nil {
 				_, err = cluster.SubmitAction(ctx, signed)

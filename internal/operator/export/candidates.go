@@ -65,7 +65,7 @@ func NewCandidateReader(directory string, selectEntries Selector, printNote func
 				return err
 			}
 		}
-		indexes, signedParts, err := scanParts(ctx, directory, cluster.GetLog().ID.String(), cluster.SignExport, parts, requested, selectEntries)
+		indexes, signedParts, err := scanParts(ctx, directory, cluster.GetLog().ID.String(), newSignFunc(ctx, cluster), parts, requested, selectEntries)
 		if err == nil && len(signedParts) < len(parts) {
 			err = printNote(fmt.Sprintf("%d of the export's %d parts lack this client's signature, so their entries are read from the log", len(parts)-len(signedParts), len(parts)))
 		}
@@ -101,8 +101,8 @@ func scanParts(ctx context.Context, directory, logID string, sign signFunc, part
 				return err
 			}
 			return p.openDecisions(directory, logID, manifest, func(file *parquet.File) error {
-				if !manifest.isSignedBy(sign) {
-					return nil
+				if isSigned, err := manifest.isSignedBy(sign); !isSigned {
+					return err
 				}
 				signedParts[offset] = p
 				scan := &partScan{part: p, directory: directory, manifest: manifest, decisions: file, requested: requested}

@@ -35,8 +35,8 @@ func computeItemDigest(index uint64, item int) [32]byte {
 	return sha256.Sum256(binary.AppendUvarint([]byte{byte(item)}, index))
 }
 
-func signAsExporter(description []byte) []byte {
-	return genesistest.DeriveKey("exporter").Sign(signing.Hash("test", description))
+func signAsExporter(description []byte) ([]byte, error) {
+	return genesistest.DeriveKey("exporter").Sign(signing.Hash("test", description)), nil
 }
 
 func findCandidates(t testing.TB, directory, logID string, parts []part, requested part, selectEntries Selector) ([]uint64, error) {

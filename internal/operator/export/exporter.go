@@ -129,7 +129,7 @@ func (e Exporter) exportRange(parent context.Context, gap audit.LogRange) error 
 	var writeErr error
 	group.Go(func() error {
 		for first := range pending {
-			if writeErr = e.writePart(first, pending); writeErr != nil {
+			if writeErr = e.writePart(context.WithoutCancel(ctx), first, pending); writeErr != nil {
 				break
 			}
 		}
@@ -162,7 +162,7 @@ func fetchRows(ctx context.Context, decision *verify.Decision, getManifest func(
 }
 
 // writePart publishes entry and those that follow it, until PartInterval has passed, pending is closed or an entry has failed.
-func (e Exporter) writePart(entry *pendingEntry, pending <-chan *pendingEntry) error {
+func (e Exporter) writePart(ctx context.Context, entry *pendingEntry, pending <-chan *pendingEntry) error {
 	if <-entry.done; entry.err != nil {
 		return entry.err
 	}
@@ -185,7 +185,7 @@ func (e Exporter) writePart(entry *pendingEntry, pending <-chan *pendingEntry) e
 			entry = nil
 		}
 	}
-	if err := writer.publish(e.Cluster.GetLog().ID.String(), e.Cluster.SignExport); err != nil || entry == nil {
+	if err := writer.publish(e.Cluster.GetLog().ID.String(), newSignFunc(ctx, e.Cluster)); err != nil || entry == nil {
 		return err
 	}
 	return entry.err

@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/durable"
 )
 
@@ -19,8 +21,11 @@ const manifestFile = "manifest.json"
 
 var tableFiles = []string{decisionsFile, votesFile, itemsFile}
 
-// signFunc is client.Client.SignExport.
-type signFunc func(description []byte) []byte
+type signFunc func(description []byte) ([]byte, error)
+
+func newSignFunc(ctx context.Context, cluster *client.Client) signFunc {
+	return func(description []byte) ([]byte, error) { return cluster.SignExport(ctx, description) }
+}
 
 // partManifest binds the tables of a part to its range, and to the key of the client that verified their entries.
 // The checksums of Parquet cover neither page headers, footers nor Bloom filters.
@@ -31,13 +36,17 @@ type partManifest struct {
 	Signature []byte            `json:"signature"`
 }
 
-func (m *partManifest) computeSignature(sign signFunc) []byte {
+func (m *partManifest) computeSignature(sign signFunc) ([]byte, error) {
 	return sign(fmt.Appendf(nil, "%q %q", m.Part, m.Digests))
 }
 
 // isSignedBy is false for a nil manifest.
-func (m *partManifest) isSignedBy(sign signFunc) bool {
-	return m != nil && bytes.Equal(m.Signature, m.computeSignature(sign))
+func (m *partManifest) isSignedBy(sign signFunc) (bool, error) {
+	if m == nil {
+		return false, nil
+	}
+	signature, err := m.computeSignature(sign)
+	return err == nil && bytes.Equal(m.Signature, signature), err
 }
 
 func hashFile(file io.Reader) (string, error) {
@@ -87,7 +96,10 @@ func (w *partWriter) writeManifest(sign signFunc) error {
 			return err
 		}
 	}
-	manifest.Signature = manifest.computeSignature(sign)
+	var err error
+	if manifest.Signature, err = manifest.computeSignature(sign); err != nil {
+		return err
+	}
 	content, err := json.Marshal(manifest)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package pipeline
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/justification"
+	"github.com/pilgrim-cloud/declog/keystore"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -37,7 +39,7 @@ type MissingValueError string
 func (e MissingValueError) Error() string { return string(e) }
 
 // AttestFile signs the evidence file at path, and stores the attestation beside it.
-func (a *Attestation) AttestFile(log *genesis.Log, path string) (*client.AttestationFile, error) {
+func (a *Attestation) AttestFile(ctx context.Context, log *genesis.Log, path string) (*client.AttestationFile, error) {
 	content, err := client.ReadEvidenceFile(path, log.Parameters.GetMaxBundleBytes())
 	if err != nil {
 		return nil, err
@@ -45,7 +47,7 @@ func (a *Attestation) AttestFile(log *genesis.Log, path string) (*client.Attesta
 	if err := a.applyDefaults(log, path); err != nil {
 		return nil, err
 	}
-	key, err := a.readKey(log)
+	key, err := a.readKey(ctx, log)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +60,12 @@ func (a *Attestation) AttestFile(log *genesis.Log, path string) (*client.Attesta
 	}
 	justification.AddRequiredDependencies(unsigned, log.Configuration.GetPolicies(), a.Kind, content)
 	justification.StateExistence(unsigned, a.Kind, content, a.DependenciesExist)
-	a.DependsOn, item.Attestation = unsigned.GetDependsOn(), bundle.SignAttestation(log.ID, key, a.Kind, content, unsigned)
+	a.DependsOn = unsigned.GetDependsOn()
+	if item.Attestation, err = signing.SignWithKey(ctx, key, func(signer signing.Signer) *pb.Attestation {
+		return bundle.SignAttestation(log.ID, signer, a.Kind, content, unsigned)
+	}); err != nil {
+		return nil, err
+	}
 	if _, err := bundle.New([]bundle.Item{item}); err != nil {
 		return nil, err
 	}
@@ -111,12 +118,12 @@ func (a *Attestation) applyDefaults(log *genesis.Log, path string) error {
 }
 
 // readKey returns the attestor's key, and sets the attestor's name if only the key was given.
-func (a *Attestation) readKey(log *genesis.Log) (signing.PrivateKey, error) {
+func (a *Attestation) readKey(ctx context.Context, log *genesis.Log) (signing.Key, error) {
 	if a.Attestor != "" && log.FindAttestorKey(a.Attestor) == nil {
 		return nil, fmt.Errorf("configuration %d has no attestor named %q; see --current", log.Sequence, a.Attestor)
 	}
 	keyPath := cmp.Or(a.KeyPath, filepath.Join(a.KeyDirectory, a.Attestor+".key"))
-	key, err := signing.ReadKeyFile(keyPath)
+	key, err := keystore.Open(ctx, keyPath)
 	if err != nil {
 		return nil, err
 	}

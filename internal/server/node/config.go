@@ -58,6 +58,8 @@ type Config struct {
 	Seeds []string `toml:"seeds,omitempty"`
 	// Peers maps names to peer addresses. It overrides those in genesis, and is tried in turn with those of a membership change.
 	Peers map[string]string `toml:"peers,omitempty"`
+
+	keys keyCache
 }
 
 // ReadConfig reads a node.toml and resolves its paths against the file's directory.

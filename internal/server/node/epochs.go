@@ -1,11 +1,9 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -21,7 +19,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // unknownMemberTimeout lets a node with an empty disk learn the epochs that have its key and its peers.
@@ -46,35 +43,6 @@ func loadEpochs(config Config, fileSystem vfs.FS, logger *slog.Logger) (*genesis
 		return selectBackupEpoch(log, fileSystem, config.DataDirectory, logger)
 	}
 	return log, nil
-}
-
-// selectKey sets n.key and n.self, and returns the node's latest record. That is nil if it has yet to join.
-// While peers has an unknown name, n.self is -1: the node only waits for epochs, so it is not ready before it exits.
-func (n *node) selectKey() (*pb.Validator, error) {
-	key, err := signing.ReadKeyFile(n.config.KeyFile)
-	if err != nil {
-		return nil, err
-	}
-	keys, peers := []signing.PrivateKey{key}, n.log.ListPeers()
-	if n.config.NextKeyFile != "" {
-		if nextKey, err := signing.ReadKeyFile(n.config.NextKeyFile); err == nil {
-			keys = append(keys, nextKey)
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-	}
-	for _, n.key = range keys {
-		hasKey := func(validator *pb.Validator) bool { return bytes.Equal(validator.GetPublicKey(), n.key.GetPublicKey()) }
-		if n.self = slices.IndexFunc(peers, hasKey); n.isPeer() {
-			record := peers[n.self]
-			if len(n.listUnknownPeerNames()) > 0 {
-				n.self = -1
-			}
-			return record, nil
-		}
-	}
-	n.key = key
-	return n.log.FindFormerOrCurrentValidator(key.GetPublicKey()), nil
 }
 
 // checkMembersAreKnown returns an error if no known epoch has a name in peers, or the key of a node without seeds.

@@ -102,6 +102,9 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 	if err != nil {
 		return err
 	}
+	if err := config.cacheKeys(ctx); err != nil {
+		return err
+	}
 	monitor, stopMonitor, err := startMonitor(config.MonitoringListen, logger)
 	if err != nil {
 		return err
@@ -131,6 +134,8 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 			if log, err = n.runEpoch(ctx); err == nil {
 				earlierSessions = n.earlierSessions
 			}
+		} else if awaitSigner(ctx, err, logger) {
+			err = nil
 		}
 	}
 	return err
