@@ -169,6 +169,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 ### Governance and operations
 
 - [Governance](decisions/governance.md)
+- [Keys in ssh-agent and Vault](decisions/external-signers.md)
 - [Membership changes](decisions/membership.md)
 - [Admission stays open while an epoch ends](decisions/epoch-changes.md)
 - [The escalation queue](decisions/escalation-queue.md)

@@ -3,14 +3,14 @@
 ## The problem
 
 In a trial of release 0.5, two plaintext files on laptops could replace every policy and validator. URIs such as `hashivault:` were opened as file names.
-Key paths appear in eleven commands, in `client.toml`, in `node.toml` and as `NAME.key` in an attestor's directory.
+Key paths appear in many commands, in `client.toml`, in `node.toml` and as `NAME.key` in an attestor's directory.
 
 ## How a key is named
 
 | Option | For | Against |
 |---|---|---|
 | A URI in place of the path | Familiar from cosign | Each of those places resolves relative paths, and the attestor lists a directory. A URI has no room for the public key, so even `restrictions place` would call Vault to learn who signs |
-| New flags and settings for each signer | Explicit | Two more flags on eleven commands |
+| New flags and settings for each signer | Explicit | Two more flags on each command that signs |
 | **The key file names the signer** | No flag or setting changes. The file states the public key and the version | One more file to create |
 
 With the public key in the file, every external signature is verified before it is used. A rotated Transit key would otherwise sign with its new version, and the log would report an unknown key much later.
@@ -20,7 +20,7 @@ The file has no address. Vault's client sends its token to any address that it i
 
 The design review proposed to give `signing.Signer` a context and an error. That interface has about 25 callers in consensus, the ledger and the archive, whose key is always in memory, and none of which could act on an error.
 So `Signer` stays, and `signing.Key` is the fallible one. `UseKey` and `SignWithKey` lend a `Key` to the existing builders, and return its first error in place of their result.
-That kept `SignAttestation`, `ProveOperatorKey`, `SignClaim` and `Draft.Sign` as they were, with about 60 call sites in tests. Only `Client.SignExport` changed its signature.
+That kept `SignAttestation`, `ProveOperatorKey`, `SignClaim` and `Draft.Sign` as they were. Only `Client.SignExport` changed its signature.
 
 A first plan left the client's key in memory. But a reviewer has one key for TLS and for resolutions, and an attestor's server proves its attesting key in TLS. So TLS signs through `Key` too.
 
