@@ -72,10 +72,6 @@ func (l *Log) openEpoch(proof *pb.EpochProof) (*Log, error) {
 			return l, nil
 		}
 	}
-	// A later version may have fields that decoding has dropped, so its digest would be wrong.
-	if err := signing.CheckConfigurationVersion("its protocol", max(membership.GetProtocolVersion(), 1)); err != nil {
-		return nil, err
-	}
 	end := origin.GetEpochEnd()
 	if _, err := signing.DecodeDigest(end.GetBlockId()); err != nil || !bytes.Equal(end.GetMembershipDigest(), IdentifyMembership(membership)) {
 		return nil, errors.New("its checkpoint does not end an epoch in favor of its membership")

@@ -135,6 +135,7 @@ func (l *Log) compileConfiguration(verifier signing.Verifier) error {
 	configuration := l.Configuration
 	l.Validators, l.ByzantineCount, l.Parameters = configuration.GetValidators(), int(configuration.GetByzantineCount()), configuration.GetParameters()
 	l.Committee = &signing.Committee{Scope: signing.Scope{LogID: l.ID, Epoch: l.Membership.GetEpoch()}, Verifier: verifier}
+	l.Committee.ConfiguredVersion = configuration.GetProtocolVersion()
 	l.getCommitment = sync.OnceValue(l.buildCommitment)
 	if err := signing.CheckConfigurationVersion("configuration", l.GetProtocolVersion()); err != nil {
 		return err

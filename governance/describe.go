@@ -129,6 +129,8 @@ func describeOperation(operation *pb.Operation) string {
 		return fmt.Sprintf("Replace all operators by %s, of whom %d must sign.", strings.Join(members, ", "), body.SetOperators.GetThreshold())
 	case *pb.Operation_SetProtocolVersion:
 		return fmt.Sprintf("End the epoch, and upgrade to protocol version %d: each profile keeps its threshold and expiry, and gets lineage minimums.", body.SetProtocolVersion)
+	case *pb.Operation_FinalizeVersion:
+		return describeFinalization(body.FinalizeVersion)
 	case *pb.Operation_SetParameters:
 		return describeParameters(body.SetParameters)
 	default:

@@ -48,6 +48,9 @@ func (s State) applyOperations(operations []*pb.Operation, isPreview bool) (Stat
 	if slices.ContainsFunc(operations[1:], func(operation *pb.Operation) bool { return operation.GetSetProtocolVersion() != 0 }) {
 		return s, errors.New("set_protocol_version must be the first operation")
 	}
+	if len(operations) > 1 && findFinalization(operations) != nil {
+		return s, errors.New("finalize_version must be the only operation")
+	}
 	e := &editor{current: s.Log, Configuration: proto.CloneOf(s.Log.Configuration), suspensions: slices.Clone(s.Suspensions)}
 	e.keepOneProfilePerDomain(s.Log)
 	for index, operation := range operations {
@@ -191,6 +194,8 @@ func (e *editor) applyOperation(operation *pb.Operation) (err error) {
 		}
 	case *pb.Operation_SetProtocolVersion:
 		err = e.upgradeProtocol(body.SetProtocolVersion)
+	case *pb.Operation_FinalizeVersion:
+		err = e.finalizeVersion(body.FinalizeVersion)
 	case *pb.Operation_SetParameters:
 		err = e.setParameters(body.SetParameters)
 	default:

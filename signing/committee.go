@@ -16,7 +16,12 @@ type Committee struct {
 	Verifier Verifier
 	// Origin is the last checkpoint of the previous epoch, or nil in the first epoch.
 	Origin *pb.Checkpoint
+	// ConfiguredVersion is Configuration.protocol_version.
+	ConfiguredVersion uint32
 }
+
+// GetVersion returns the protocol version of the epoch, which selects the rules, messages, files and objects.
+func (c *Committee) GetVersion() uint32 { return max(c.ConfiguredVersion, BaseVersion) }
 
 // GetOriginID returns the parent ID of the epoch's first block.
 func (c *Committee) GetOriginID() Digest {

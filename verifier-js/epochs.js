@@ -4,6 +4,19 @@ import {buildSignedMessage, decodeBitmap, hashMessage, requireCondition, verifyS
 
 /** @import {Message} from './protobuf.js' */
 
+const protocolVersion = 6n;
+
+/**
+ * Throws unless this verifier is recent enough for the checkpoints of the epoch.
+ * @param {Message} initial the configuration in genesis
+ * @param {Message} membership
+ */
+export function checkVerifierVersion(initial, {epoch, min_verifier_version: stated}) {
+  const minVersion = stated || initial.min_verifier_version;
+  requireCondition(minVersion <= protocolVersion,
+    `the certificates of epoch ${epoch} need a client of protocol version ${minVersion}, and this one has version ${protocolVersion}; upgrade the client`);
+}
+
 /** @param {number} validatorCount */
 export const getOrderingQuorum = (validatorCount) => Math.floor((validatorCount + Math.floor((validatorCount - 1) / 3)) / 2) + 1;
 
@@ -46,7 +59,6 @@ export function followEpochs(logId, {validators, byzantine_count: byzantineCount
     const end = certificate?.header?.checkpoint?.epoch_end;
     requireCondition(membership?.epoch === previous.epoch + 1n && end?.block_id.length === 32 && identifyMembership(membership).equals(end.membership_digest),
       `the proof after epoch ${previous.epoch} does not name the membership of the next`);
-    requireCondition(membership.protocol_version <= 2n, `epoch ${membership.epoch} has protocol version ${membership.protocol_version}, expected at most 2`);
     verifyCheckpoint(logId, previous, certificate);
     memberships.push(membership);
   }

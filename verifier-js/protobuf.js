@@ -15,7 +15,7 @@ const enums = new Map();
 
 const schemaDirectory = new URL('../proto/declog/v1/', import.meta.url);
 for (const file of readdirSync(schemaDirectory).filter((name) => name.endsWith('.proto'))) {
-  const schema = readFileSync(new URL(file, schemaDirectory), 'utf8').replace(/\/\/.*/g, '');
+  const schema = readFileSync(new URL(file, schemaDirectory), 'utf8').replace(/\/\/.*| \[.*\]/g, '');
   for (const [, kind, name, body] of schema.matchAll(/^(message|enum) (\w+) \{(\}|[^]*?^\})/gm)) {
     if (kind === 'enum') {
       enums.set(name, new Map([...body.matchAll(/(\w+) = (\d+);/g)].map(([, label, number]) => [label, BigInt(number)])));

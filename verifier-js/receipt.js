@@ -2,7 +2,7 @@
 import {isDeepStrictEqual} from 'node:util';
 import {openConfiguration} from './configuration.js';
 import {matchPolicy} from './domain.js';
-import {followEpochs, getOrderingQuorum, isCommitteeRetired, verifyCheckpoint} from './epochs.js';
+import {checkVerifierVersion, followEpochs, getOrderingQuorum, isCommitteeRetired, verifyCheckpoint} from './epochs.js';
 import {matchResource, verifyGateEntry} from './gate.js';
 import {decodeBitmap, hashMessage, hashParts, requireCondition, verifyInclusion, verifySignature} from './primitives.js';
 import {buildProposalMessage} from './proposal.js';
@@ -110,13 +110,15 @@ function openReceipt(genesisJSON, receiptJSON, knownEpochsJSON) {
   requireCondition([genesis, certificate].every(({version}) => version === 1n), 'a version is not 1');
   requireCondition([1n, 2n].includes(entry.version), 'the version of the entry is neither 1 nor 2');
 
-  requireCondition(genesis.configuration.protocol_version <= 2n, 'genesis has a protocol version above 2');
+  const {protocol_version: version} = genesis.configuration;
+  requireCondition(version <= 2n || version > 6n, `genesis has protocol version ${version}, expected 1, 2 or more than 6`);
   const knownProofs = knownEpochsJSON.map((proof) => decodeMessage('EpochProof', proof));
   // A validator omits the proofs that its caller has.
   if (certificate.epochs.length === 0) certificate.epochs = knownProofs.filter((proof) => proof.membership?.epoch <= header.epoch);
   const memberships = followEpochs(logId, genesis.configuration, certificate.epochs);
   const membership = memberships.find(({epoch}) => epoch === entry.epoch);
   requireCondition(membership, 'no proof establishes the epoch of the entry');
+  checkVerifierVersion(genesis.configuration, memberships[memberships.length - 1]);
   verifyCheckpoint(logId, memberships[memberships.length - 1], checkpoint);
   followEpochs(logId, genesis.configuration, knownProofs);
   const isRetired = isCommitteeRetired(knownProofs, certificate, memberships[memberships.length - 1]);

@@ -45,6 +45,9 @@ func (v *Verifier) findCommittee(header *pb.BlockHeader) (*signing.Committee, er
 	if start == nil {
 		return nil, fmt.Errorf("quorum certificate is of epoch %d, but proofs establish only epochs %d to %d", epoch, genesis.Epoch, latest.GetEpoch())
 	}
+	if err := start.CheckVerifierVersion(signing.ProtocolVersion); err != nil {
+		return nil, err
+	}
 	if next := latest.FindEpoch(epoch + 1); next != nil {
 		if size, finalSize := header.GetCheckpoint().GetLogSize(), next.Committee.Origin.GetLogSize(); size > finalSize {
 			return nil, fmt.Errorf("checkpoint of epoch %d has %d entries, but that epoch ended at %d", epoch, size, finalSize)
@@ -60,5 +63,6 @@ func (d *Decision) EndsEpoch() bool {
 
 // EndsEpoch reports whether the operation changes the membership, the parameters or the protocol version.
 func EndsEpoch(operation *pb.Operation) bool {
-	return operation.GetSetMembership() != nil || operation.GetSetParameters() != nil || operation.GetSetProtocolVersion() != 0
+	return operation.GetSetMembership() != nil || operation.GetSetParameters() != nil || operation.GetSetProtocolVersion() != 0 ||
+		operation.GetFinalizeVersion() != nil
 }

@@ -53,7 +53,7 @@ func newEquivocatingLeader(a *Adversary) strategy {
 // buildConflictingProposal returns a valid proposal for the same view with the ballots in reverse order and one more,
 // so that attempts have other positions.
 func (a *Adversary) buildConflictingProposal(proposal *pb.BlockProposal) *pb.PeerMessage {
-	ballots, _ := ballot.DecodePayload(proposal.GetBlock().GetPayload()) // The replica has encoded it.
+	ballots, _ := ballot.DecodePayload(signing.ProtocolVersion, proposal.GetBlock().GetPayload()) // The replica has encoded it.
 	conflictingBallots := []*pb.SignedBallot{a.signBallot(nil, nil)}
 	for index := range ballots {
 		conflictingBallots = append(conflictingBallots, ballots[len(ballots)-1-index])

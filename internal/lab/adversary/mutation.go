@@ -104,7 +104,7 @@ func (a *Adversary) mutateBallot(signed *pb.SignedBallot) *pb.SignedBallot {
 
 // completeBlock adds a mutated ballot, and in half of the cases makes the header follow the parent certificate.
 func (a *Adversary) completeBlock(block *pb.Block) {
-	if ballots, err := ballot.DecodePayload(block.GetPayload()); err == nil && len(ballots) > 0 {
+	if ballots, err := ballot.DecodePayload(signing.ProtocolVersion, block.GetPayload()); err == nil && len(ballots) > 0 {
 		block.Payload = ballot.EncodePayload(append(ballots, a.mutateBallot(drawElement(a.random, ballots))))
 	}
 	header, digest := block.GetHeader(), signing.HashPayload(block.GetPayload())

@@ -42,7 +42,7 @@ func (leader *node) proposeDecoys(victims []*node, shiftsPositions bool) {
 			if conflicts[message] == nil {
 				conflicting := proto.CloneOf(proposal)
 				decoyBallot := ballot.Sign(p.epoch.Committee.Scope, p, &pb.Ballot{Validator: uint32(p.self), Attempts: decoys}, nil)
-				ballots := append(require.Value(ballot.DecodePayload(proposal.GetBlock().GetPayload())), decoyBallot)
+				ballots := append(require.Value(ballot.DecodePayload(signing.ProtocolVersion, proposal.GetBlock().GetPayload())), decoyBallot)
 				if shiftsPositions {
 					slices.Reverse(ballots)
 				}

@@ -10,6 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // orphanScenario has f = 2 Byzantine leaders in a row, and a client that signs whatever they ask.
@@ -120,7 +121,7 @@ func (s *orphanScenario) observeVotes() {
 		s.votedPositions[n.validator] = map[ballot.Position]bool{}
 	}
 	s.network.dropsMessage = func(message *pb.PeerMessage) bool {
-		ballots := require.Value(ballot.DecodePayload(message.GetConsensus().GetProposal().GetBlock().GetPayload()))
+		ballots := require.Value(ballot.DecodePayload(signing.ProtocolVersion, message.GetConsensus().GetProposal().GetBlock().GetPayload()))
 		for _, signed := range append(ballots, message.GetBallot(), message.GetOverdueBallot()) {
 			for _, vote := range listVotes(signed) {
 				s.votedPositions[int(ballot.PeekValidator(signed))][vote.Position] = true

@@ -33,13 +33,15 @@ const (
 	maxConcurrentDeliveries = 16
 )
 
+// formatDeliveryProtocol names no version, because the receiver learns that from the proofs.
 func formatDeliveryProtocol(logID signing.Digest) string {
-	return fmt.Sprintf("declog/%d/%s/epochs", signing.ProtocolVersion, logID)
+	return fmt.Sprintf("declog/%s/epochs", logID)
 }
 
 func acceptAnyKey([]byte) error { return nil }
 
-// DialReceiver connects to the Receiver on the peer port at address. The handshake fails for another log or protocol version.
+// DialReceiver connects to the Receiver on the peer port at address. The handshake fails for another log,
+// and for a release before 0.6.
 func DialReceiver(ctx context.Context, key signing.Key, address string, logID signing.Digest, checkServerKey func([]byte) error) (net.Conn, error) {
 	config, err := identity.NewClientConfig(key, checkServerKey)
 	if err != nil {

@@ -21,7 +21,8 @@ import (
 // committee that starts on few cores needs that time, and would only repeat its work after each timeout.
 const handshakeTimeout, maxHandshakeTimeout = 3 * time.Second, 30 * time.Second
 
-// handshaker authenticates connections. The ALPN protocol names the protocol version, the log, the epoch and the lane.
+// handshaker authenticates connections. The ALPN protocol names the log, the epoch and the lane. The epoch
+// determines the protocol version, so the number in the ALPN protocol only excludes the releases before 0.6.
 type handshaker struct {
 	config        Config
 	protocols     []string
@@ -41,7 +42,7 @@ func newHandshaker(config Config) (*handshaker, error) {
 	h := &handshaker{config: config, clientConfigs: make([][laneCount]*tls.Config, len(config.Peers))}
 	h.inboundSlots = make(chan struct{}, maxInboundHandshakes)
 	for lane := range laneCount {
-		protocol := formatProtocol(signing.ProtocolVersion, config.Scope.LogID, config.Scope.Epoch, lane)
+		protocol := formatProtocol(signing.BaseVersion, config.Scope.LogID, config.Scope.Epoch, lane)
 		h.protocols = append(h.protocols, protocol)
 	}
 	serverConfig, err := identity.NewServerConfig(config.Key, func(publicKey []byte) error {

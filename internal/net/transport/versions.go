@@ -23,11 +23,9 @@ const (
 	// firstProbeDelay lets the connections of a start succeed first.
 	firstProbeDelay = 2 * time.Second
 	probeInterval   = 10 * time.Second
-	// maxVersionLead is the number of later protocol versions that a probe recognizes.
-	maxVersionLead = 8
 )
 
-// VersionMonitor finds the peers that cannot connect because they have another protocol version. It is safe for
+// VersionMonitor finds the peers that cannot connect because they run a release before 0.6. It is safe for
 // concurrent use.
 //
 // A refused handshake names no version, and only one side dials. So it offers each unconnected peer the ALPN protocols
@@ -93,10 +91,7 @@ func (m *VersionMonitor) probeVersion(ctx context.Context, address string, publi
 	}
 	tlsConfig.Certificates = nil
 	versions := map[string]int{}
-	for version := 1; version <= signing.ProtocolVersion+maxVersionLead; version++ {
-		if version == signing.ProtocolVersion {
-			continue
-		}
+	for version := 1; version < signing.BaseVersion; version++ {
 		for epoch := max(config.Scope.Epoch, 1) - 1; epoch <= config.Scope.Epoch+1; epoch++ {
 			protocol := formatProtocol(version, config.Scope.LogID, epoch, runloop.LaneBulk)
 			versions[protocol], tlsConfig.NextProtos = version, append(tlsConfig.NextProtos, protocol)

@@ -18,10 +18,10 @@ func TestVersionMonitorNamesOnlyAnAuthenticatedPeerOfAnotherVersion(t *testing.T
 		epoch                uint64
 		hasWrongKey, isNamed bool
 	}{
-		"earlier version":         {version: signing.ProtocolVersion - 1, isNamed: true},
-		"later version and epoch": {version: signing.ProtocolVersion + 1, epoch: 1, isNamed: true},
-		"only a later epoch":      {version: signing.ProtocolVersion, epoch: 1},
-		"another key":             {version: signing.ProtocolVersion - 1, hasWrongKey: true},
+		"earlier version":              {version: signing.BaseVersion - 1, isNamed: true},
+		"earlier version, later epoch": {version: signing.BaseVersion - 1, epoch: 1, isNamed: true},
+		"only a later epoch":           {version: signing.BaseVersion, epoch: 1},
+		"another key":                  {version: signing.BaseVersion - 1, hasWrongKey: true},
 	} {
 		nodes := newTestNodes(t, 2)
 		nodes[0].handshaker.serverConfig.NextProtos = []string{

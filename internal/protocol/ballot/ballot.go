@@ -3,6 +3,7 @@
 package ballot
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"unsafe"
@@ -63,7 +64,7 @@ func BuildClaim(committee *signing.Committee, signed *pb.SignedBallot, ballot *p
 // Verify decodes a ballot and verifies its signature. It does not decode the statements.
 func Verify(committee *signing.Committee, signed *pb.SignedBallot) (*pb.Ballot, error) {
 	ballot, err := Decode(signed)
-	if err != nil {
+	if err = cmp.Or(err, CheckFields(committee.GetVersion(), signed)); err != nil {
 		return nil, err
 	}
 	claim, err := BuildClaim(committee, signed, ballot)

@@ -194,9 +194,9 @@ func TestPayloadRoundTrips(t *testing.T) {
 	if payload := EncodePayload(nil); len(payload) != 0 {
 		t.Errorf("payload without ballots has %d bytes, expected 0", len(payload))
 	}
-	large := &pb.SignedBallot{Body: bytes.Repeat([]byte("ballot"), MaxBytes/6)}
-	for _, ballots := range [][]*pb.SignedBallot{nil, {{Body: []byte{1}, Signature: []byte{2}}}, slices.Repeat([]*pb.SignedBallot{large}, 11)} {
-		decoded, err := DecodePayload(EncodePayload(ballots))
+	large := &pb.SignedBallot{Body: signing.Marshal(&pb.Ballot{Statements: bytes.Repeat([]byte("ballot"), MaxBytes/6)})}
+	for _, ballots := range [][]*pb.SignedBallot{nil, {{Body: []byte{8, 1}, Signature: []byte{2}}}, slices.Repeat([]*pb.SignedBallot{large}, 11)} {
+		decoded, err := DecodePayload(signing.ProtocolVersion, EncodePayload(ballots))
 		if err != nil || !proto.Equal(&pb.Payload{Ballots: decoded}, &pb.Payload{Ballots: ballots}) {
 			t.Errorf("decoded %d ballots with error %v, expected the %d encoded ones", len(decoded), err, len(ballots))
 		}
@@ -218,7 +218,7 @@ func TestDecodePayloadIsBounded(t *testing.T) {
 		"ballot count":    EncodePayload(make([]*pb.SignedBallot, MaxPayloadBallots+1)),
 		"not zstd":        []byte("payload"),
 	} {
-		if ballots, err := DecodePayload(payload); err == nil {
+		if ballots, err := DecodePayload(signing.ProtocolVersion, payload); err == nil {
 			t.Errorf("%s: decoded %d ballots, expected an error", name, len(ballots))
 		}
 	}
@@ -241,7 +241,7 @@ func FuzzDecodeStatements(f *testing.F) {
 func FuzzDecodePayload(f *testing.F) {
 	f.Add(EncodePayload([]*pb.SignedBallot{Sign(testCommittee.Scope, testSigner, &pb.Ballot{Validator: 1}, listExampleStatements())}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		ballots, _ := DecodePayload(payload)
+		ballots, _ := DecodePayload(signing.ProtocolVersion, payload)
 		if len(ballots) > MaxPayloadBallots {
 			t.Fatalf("payload has %d ballots, limit is %d", len(ballots), MaxPayloadBallots)
 		}

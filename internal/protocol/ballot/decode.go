@@ -28,16 +28,20 @@ func Decode(signed *pb.SignedBallot) (*pb.Ballot, error) {
 
 // DecodeWithBytes is Decode, and also appends one element per attempt to attemptBytes.
 func DecodeWithBytes(signed *pb.SignedBallot, attemptBytes []AttemptBytes) (*pb.Ballot, []AttemptBytes, error) {
-	ballot, attemptBytes, err := DecodeServed(signed, attemptBytes)
+	ballot, attemptBytes, err := decodeBody(signed, signed.GetBody(), attemptBytes)
 	if len(ballot.GetRationaleCiphertextsDigest()) > 0 { // Its signature is valid, and its votes would count without their texts.
 		return nil, nil, errors.New("ballot has rationale_ciphertexts_digest in place of its ciphertexts")
 	}
 	return ballot, attemptBytes, err
 }
 
-// DecodeServed is DecodeWithBytes, but also accepts a result of StripCiphertexts.
+// DecodeServed is DecodeWithBytes, but also accepts a result of StripCiphertexts, and skips the fields that a later
+// release has appended. The signature covers them, and a version in which they matter raises min_verifier_version.
 func DecodeServed(signed *pb.SignedBallot, attemptBytes []AttemptBytes) (*pb.Ballot, []AttemptBytes, error) {
-	body := signed.GetBody()
+	return decodeBody(signed, trimLaterFields(signed.GetBody()), attemptBytes)
+}
+
+func decodeBody(signed *pb.SignedBallot, body []byte, attemptBytes []AttemptBytes) (*pb.Ballot, []AttemptBytes, error) {
 	if len(body) > MaxBytes+maxStrippingGrowthBytes {
 		return nil, nil, fmt.Errorf("ballot body has %d bytes, limit is %d", len(body), MaxBytes)
 	}
@@ -75,6 +79,7 @@ func DecodeServed(signed *pb.SignedBallot, attemptBytes []AttemptBytes) (*pb.Bal
 	if ballot.Credit, err = decodeCredit(reader.ReadMessage(23)); err != nil {
 		return nil, nil, fmt.Errorf("decode the ballot's credit: %w", err)
 	}
+	ballot.MaxVersion = reader.ReadUint32(30)
 	if err := reader.Finish(); err != nil {
 		return nil, nil, fmt.Errorf("decode ballot body: %w", err)
 	}

@@ -3,6 +3,7 @@ package ballot
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -49,8 +50,9 @@ func EncodePayload(ballots []*pb.SignedBallot) []byte {
 	return getEncoder().EncodeAll(signing.Marshal(&pb.Payload{Ballots: ballots}), nil)
 }
 
-// DecodePayload returns the ballots of a block's payload, whose bodies it does not decode.
-func DecodePayload(payload []byte) ([]*pb.SignedBallot, error) {
+// DecodePayload returns the ballots of a block's payload, whose bodies it does not decode. It omits those that fail
+// CheckFields for the block's version.
+func DecodePayload(version uint32, payload []byte) ([]*pb.SignedBallot, error) {
 	if len(payload) == 0 {
 		return nil, nil
 	}
@@ -61,5 +63,6 @@ func DecodePayload(payload []byte) ([]*pb.SignedBallot, error) {
 		return nil, fmt.Errorf("decompress payload of %d bytes: %w", len(payload), err)
 	}
 	*buffer = encoded
-	return decodeBallots(bytes.Clone(encoded))
+	ballots, err := decodeBallots(bytes.Clone(encoded))
+	return slices.DeleteFunc(ballots, func(signed *pb.SignedBallot) bool { return CheckFields(version, signed) != nil }), err
 }

@@ -132,7 +132,7 @@ func (c *Core) Propose(payload []byte) signing.Digest {
 	checkpoint := c.findNextCheckpoint()
 	payloadDigest, parentID := signing.HashPayload(payload), parent.id
 	header := &pb.BlockHeader{
-		Version:       signing.ProtocolVersion,
+		Version:       c.committee.GetVersion(),
 		Epoch:         c.committee.Epoch,
 		Term:          proposedView.term,
 		Round:         proposedView.round,

@@ -74,9 +74,9 @@ func validateBlockForm(committee *signing.Committee, block *pb.Block) error {
 		parent = &pb.BlockHeader{Height: committee.Origin.GetHeight()}
 	}
 	switch {
-	case header.GetVersion() < max(parent.GetVersion(), 1) || header.GetVersion() > signing.ProtocolVersion || header.GetEpoch() != committee.Epoch:
+	case header.GetVersion() < max(parent.GetVersion(), 1) || header.GetVersion() > committee.GetVersion() || header.GetEpoch() != committee.Epoch:
 		return fmt.Errorf("block has version %d and epoch %d, expected %d to %d and %d",
-			header.GetVersion(), header.GetEpoch(), max(parent.GetVersion(), 1), signing.ProtocolVersion, committee.Epoch)
+			header.GetVersion(), header.GetEpoch(), max(parent.GetVersion(), 1), committee.GetVersion(), committee.Epoch)
 	case header.GetHeight() != parent.GetHeight()+1:
 		return fmt.Errorf("block has height %d, but its parent has height %d", header.GetHeight(), parent.GetHeight())
 	case header.GetTerm() < parent.GetTerm() || getView(header) != getView(parent).getSuccessor(header.GetTerm()):

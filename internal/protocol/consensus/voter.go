@@ -61,8 +61,8 @@ func (c *Core) handleProposal(peer int, proposal *pb.BlockProposal) error {
 		return nil
 	}
 	// A block of an earlier version is accepted only with its certificate, so no new one is executed under earlier rules.
-	if version := proposal.GetBlock().GetHeader().GetVersion(); version != signing.ProtocolVersion {
-		return fmt.Errorf("proposal has version %d, expected %d", version, signing.ProtocolVersion)
+	if version := proposal.GetBlock().GetHeader().GetVersion(); version != c.committee.GetVersion() {
+		return fmt.Errorf("proposal has version %d, expected %d", version, c.committee.GetVersion())
 	}
 	if err := validateBlockForm(c.committee, proposal.GetBlock()); err != nil {
 		return err

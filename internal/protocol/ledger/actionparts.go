@@ -35,7 +35,7 @@ func (l *Ledger) EncodeBallotAction(validator int, encoded []byte) []byte {
 // decodeActionPart returns nil unless the ballot has a part of an action.
 func (l *Ledger) decodeActionPart(source *pb.Ballot) *pb.ActionPart {
 	part := &pb.ActionPart{}
-	if signing.Unmarshal(source.GetSignedAction(), part) != nil || len(part.GetData()) == 0 {
+	if l.decodeOrdered(source.GetSignedAction(), part) != nil || len(part.GetData()) == 0 {
 		return nil
 	}
 	return part

@@ -71,7 +71,7 @@ func (l *Ledger) applyAcknowledgements(batch *Batch) {
 			continue
 		}
 		segment := &pb.Segment{}
-		if signing.Unmarshal(encoded, segment) != nil || segment.GetNumber() != a.getSealedCount() {
+		if l.decodeOrdered(encoded, segment) != nil || segment.GetNumber() != a.getSealedCount() {
 			continue
 		}
 		digest := hashSegment(encoded)

@@ -67,9 +67,13 @@ type candidate struct {
 	err                           error
 }
 
-// DecodeBatch decodes a block's payload. It skips each malformed ballot, and a malformed payload is an empty batch.
-func DecodeBatch(payload []byte) *Batch {
-	signedBallots, err := ballot.DecodePayload(payload)
+// DecodeBatch is DecodeBatchAt for signing.BaseVersion.
+func DecodeBatch(payload []byte) *Batch { return DecodeBatchAt(signing.BaseVersion, payload) }
+
+// DecodeBatchAt decodes the payload of a block of the version. It skips each malformed ballot, and a malformed payload is
+// an empty batch.
+func DecodeBatchAt(version uint32, payload []byte) *Batch {
+	signedBallots, err := ballot.DecodePayload(version, payload)
 	if err != nil {
 		return &Batch{payload: payload}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/protocol/schema"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -68,7 +69,7 @@ func (c *InspectedClaim) decodeClaim(log *genesis.Log, encoded []byte) (signing.
 		return signing.Claim{}, fmt.Errorf("%w: it has %d bytes, limit is %d", ErrInvalidClaim, len(encoded), ballot.MaxClaimBytes)
 	}
 	c.signed = &pb.SignedClaim{}
-	if err := cmp.Or(signing.Unmarshal(encoded, c.signed), genesis.ValidateClaim(c.signed.GetClaim())); err != nil {
+	if err := cmp.Or(schema.Unmarshal(log.Committee.GetVersion(), encoded, c.signed), genesis.ValidateClaim(c.signed.GetClaim())); err != nil {
 		return signing.Claim{}, fmt.Errorf("%w: %w", ErrInvalidClaim, err)
 	}
 	c.RequestID = signing.HashClaim(c.signed.GetClaim())

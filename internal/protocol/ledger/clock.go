@@ -41,6 +41,7 @@ type validatorClock struct {
 	sequence                       uint64
 	timestampMs                    int64
 	isBehind                       bool
+	maxVersion                     uint32
 	orderedAtMs, orderedAtSteadyMs int64
 	wideningState
 	rationales rationaleAccount
@@ -101,6 +102,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 			l.validators[validator].sequence = record.Ballot.GetSequence()
 			l.validators[validator].timestampMs = record.Ballot.GetTimestampMs()
 			l.validators[validator].isBehind = record.Ballot.GetClockBehind()
+			l.validators[validator].maxVersion = record.Ballot.GetMaxVersion()
 			heard.Add(validator)
 			l.outage.recordReport(record.Ballot)
 			if record.Ballot.GetRequestsSeal() { // Only a new ballot counts, because any leader can order an old one again.

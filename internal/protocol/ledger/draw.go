@@ -79,7 +79,7 @@ func (l *Ledger) PredictDraws(batch *Batch, validator int) iter.Seq2[signing.Dig
 func (l *Ledger) changesAdmission(batch *Batch) bool {
 	for source := range l.listActionBallots(batch) {
 		signed := &pb.SignedAction{}
-		if signing.Unmarshal(source.GetSignedAction(), signed) != nil || signed.GetAction().GetChange() == nil && signed.GetAction().GetSuspension() == nil {
+		if l.decodeOrdered(source.GetSignedAction(), signed) != nil || signed.GetAction().GetChange() == nil && signed.GetAction().GetSuspension() == nil {
 			continue
 		}
 		if _, _, err := l.GetGovernance().Apply(signed, l.frontier.End(), l.timeMs); err == nil {

@@ -115,7 +115,7 @@ func (l *Ledger) applyActions(batch *Batch) {
 			hasAssembledAction = true
 		}
 		signed := &pb.SignedAction{}
-		if signing.Unmarshal(encoded, signed) != nil {
+		if l.decodeOrdered(encoded, signed) != nil {
 			continue
 		}
 		if err := l.applyAction(signed, ingress); err != nil {
@@ -138,6 +138,9 @@ func (l *Ledger) applyAction(signed *pb.SignedAction, ingress int) error {
 	}
 	if err == nil {
 		err = CheckConversion(signed.GetAction(), next.Log, l.ListUnconvertedValidators())
+	}
+	if err == nil {
+		err = governance.CheckUpgraded(l.log, signed.GetAction(), l.GetUpgraded())
 	}
 	if err == nil {
 		err = l.confirmTeamApproval(signed.GetAction().GetResolution(), ingress)

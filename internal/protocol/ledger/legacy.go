@@ -14,8 +14,7 @@ import (
 // Invariant: while Ledger.legacy is set, the rest of the Ledger is only a mirror for the replica to read, and no result
 // depends on it. The mirror lacks the snapshot's buckets, so it may accept a key that the next block finds decided.
 //
-// The header's version alone selects the ledger. A rolling upgrade adds its version here, and has consensus require
-// that of the signed configuration.
+// The header's version alone selects the ledger. A later version needs no copy: see docs/internals/versions.md.
 
 func isLegacyVersion(version uint32) bool { return version <= legacy.LastVersion }
 

@@ -87,7 +87,7 @@ func (l *Ledger) applyRationaleAcknowledgements(batch *Batch) {
 		// A leader could otherwise withhold ballots until their authors have evicted the shards.
 		isStale := record.Ballot.GetTimestampMs() < l.validators[record.Ballot.GetValidator()].timestampMs-l.log.Parameters.GetEvidenceTimeoutMs()
 		acknowledged := &pb.RationaleAcknowledgements{}
-		if isStale || signing.Unmarshal(encoded, acknowledged) != nil {
+		if isStale || l.decodeOrdered(encoded, acknowledged) != nil {
 			continue
 		}
 		validator := int(record.Ballot.GetValidator())

@@ -42,7 +42,7 @@ func restoreParts(log *genesis.Log, parts [][]byte, verifiesParts bool) (*Ledger
 		return nil, nil, fmt.Errorf("snapshot of block %d: %w", state.GetHeader().GetHeight(), err)
 	}
 	if block := state.GetNextBlock(); block != nil {
-		batch := DecodeBatch(block.GetPayload())
+		batch := DecodeBatchAt(block.GetHeader().GetVersion(), block.GetPayload())
 		batch.VerifySignatures(l.log)
 		l.applyBlock(block.GetHeader(), batch)
 	}
@@ -151,7 +151,7 @@ func (l *Ledger) restoreClocks(state *pb.SnapshotState) error {
 		l.validators[index] = validatorClock{
 			sequence: validator.GetSequence(), timestampMs: validator.GetTimestampMs(),
 			orderedAtMs: validator.GetOrderedAtLedgerTimeMs(), orderedAtSteadyMs: validator.GetOrderedAtSteadyClockMs(),
-			isBehind: validator.GetClockBehind(), actionPrefix: validator.GetActionPrefix(),
+			isBehind: validator.GetClockBehind(), actionPrefix: validator.GetActionPrefix(), maxVersion: validator.GetMaxVersion(),
 			wideningState: wideningState{voteLatencySumMs: validator.GetVoteLatencySumMs(), wideningUsage: validator.GetWideningUsage()},
 			rationales: rationaleAccount{
 				sequence: validator.GetRationaleSequence(), usageBytes: validator.GetRationaleUsageBytes(),

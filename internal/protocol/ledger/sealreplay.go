@@ -25,7 +25,7 @@ func (r *SealReplay) AddBlock(block *pb.Block) {
 		r.SealReplay.AddBlock(block)
 		return
 	}
-	batch := DecodeBatch(block.GetPayload())
+	batch := DecodeBatchAt(block.GetHeader().GetVersion(), block.GetPayload())
 	batch.VerifySignatures(r.log.FindEpoch(block.GetHeader().GetEpoch()))
 	var ballots []*pb.Ballot
 	for _, record := range batch.Ballots {

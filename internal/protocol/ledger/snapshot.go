@@ -115,7 +115,7 @@ func splitIntoParts(encoded []byte) (parts []snapshotPart) {
 }
 
 func (l *Ledger) assembleSnapshot(state *encodedState) *Snapshot {
-	index := &pb.SnapshotIndex{Version: signing.ProtocolVersion, LogId: l.log.ID[:], StatePartCount: uint32(len(state.stateParts))}
+	index := &pb.SnapshotIndex{Version: l.log.Committee.GetVersion(), LogId: l.log.ID[:], StatePartCount: uint32(len(state.stateParts))}
 	parts := make([][]byte, 1)
 	for _, part := range slices.Concat(state.stateParts, state.bucketParts) {
 		parts, index.PartDigests = append(parts, part.data), append(index.PartDigests, part.digest[:])
@@ -206,6 +206,7 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 			ActionPrefix: validator.actionPrefix, RationaleSequence: validator.rationales.sequence,
 			RationaleUsageBytes:     validator.rationales.usageBytes,
 			ConvertedRationaleBytes: validator.rationales.convertedBytes,
+			MaxVersion:              validator.maxVersion,
 		})
 	}
 	return state

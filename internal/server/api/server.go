@@ -123,6 +123,7 @@ func NewServer(config Config) *Server {
 		connect.WithReadMaxBytes(int(max(getMaxRequestBytes(config.Log), maxActionRequestBytes))),
 		connect.WithInterceptors(observeHandler(config), connect.UnaryInterceptorFunc(chargeDecodedRequest)),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(newReadPacer(runloop.GetCoreCount()).paceReads)),
+		connect.WithInterceptors(checkSubmissionVersion(config.Log)),
 		connect.WithInterceptors(refuseUnverifiableAnswers(), connect.UnaryInterceptorFunc(barrier.enforceFreshness)),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(barrier.wrapHandler), attachEpochs(config.Log), attachChains(config)),
 		connect.WithInterceptors(config.Interceptors...),

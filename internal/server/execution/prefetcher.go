@@ -53,7 +53,7 @@ func (p *prefetcher) startJobs() {
 // newBatchGetter returns a function whose first caller decodes the payload and verifies its signatures.
 func newBatchGetter(payload []byte, log *genesis.Log, hasVerifiedBallots bool) func() *ledger.Batch {
 	return sync.OnceValue(func() *ledger.Batch {
-		batch := ledger.DecodeBatch(payload)
+		batch := ledger.DecodeBatchAt(log.Committee.GetVersion(), payload)
 		batch.HasVerifiedBallots = hasVerifiedBallots
 		batch.VerifySignatures(log)
 		return batch
@@ -71,5 +71,5 @@ func (p *prefetcher) takeBatch(block *pb.Block) *ledger.Batch {
 		}
 	}
 	p.queue = slices.Delete(p.queue, 0, passedCount)
-	return ledger.DecodeBatch(block.GetPayload())
+	return ledger.DecodeBatchAt(block.GetHeader().GetVersion(), block.GetPayload())
 }

@@ -38,7 +38,7 @@ type storedBlock struct {
 func (e *Executor) AddProposed(id signing.Digest, block *pb.Block) {
 	stored := &storedBlock{id: id, header: block.GetHeader(), height: block.GetHeader().GetHeight()}
 	stored.getBatch = sync.OnceValue(func() *ledger.Batch {
-		batch := ledger.DecodeBatch(block.GetPayload())
+		batch := ledger.DecodeBatchAt(block.GetHeader().GetVersion(), block.GetPayload())
 		batch.VerifiedCertificate = block.GetParentCertificate() // Consensus has verified it.
 		return batch
 	})

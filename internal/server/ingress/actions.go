@@ -126,7 +126,7 @@ func (s *ActionSubmitter) HandleFinalized(result *ledger.Result) {
 	for _, rejected := range result.RejectedActions {
 		if rejected.Ingress == s.config.Self {
 			var err error = &RejectedActionError{Cause: rejected.Err, LogSize: result.Checkpoint.GetLogSize()}
-			if errors.Is(rejected.Err, ledger.ErrTeamCanOnlyDeny) {
+			if errors.Is(rejected.Err, ledger.ErrTeamCanOnlyDeny) || errors.Is(rejected.Err, governance.ErrNotUpgraded) {
 				err = fmt.Errorf("%w: %w", ErrInvalidAction, rejected.Err)
 			}
 			s.finishMatching(func(queued *queuedAction) bool { return queued.ID == rejected.ActionID }, 0, err)

@@ -104,8 +104,10 @@ func (m *Mempool) GetOutbox() *Outbox { return m.outbox }
 
 // HandleBallot queues a ballot that its author has sent.
 func (m *Mempool) HandleBallot(peer int, signed *pb.SignedBallot) {
-	m.pool.add(peer, signed, m.config.GetElapsed())
-	m.payload.broadcastPart()
+	if ballot.CheckFields(m.config.Log.Committee.GetVersion(), signed) == nil {
+		m.pool.add(peer, signed, m.config.GetElapsed())
+		m.payload.broadcastPart()
+	}
 }
 
 // HandleOverdueBallot processes a ballot that its author reports as overdue, or that this leader has requested.

@@ -172,6 +172,7 @@ func (o *Outbox) buildBody(maxBytes int) []byte {
 	o.sequence, o.sentAt = sequence, o.config.GetElapsed()
 	body.Validator, body.Sequence, body.TimestampMs = uint32(o.config.Self), sequence, o.config.Scheduler.GetWallClockMs()
 	body.ClockBehind = o.config.Speculative.IsClockBehind(body.TimestampMs)
+	body.MaxVersion = ballot.GetMaxVersion(o.config.Log.Committee)
 	encoded := ballot.EncodeBody(body, statements)
 	o.inFlight = append(o.inFlight, sentBallot{
 		OwnBallot: leadermonitor.OwnBallot{SentAt: o.monitor.GetTimestamp(o.sentAt), QueueTime: o.queueTime, HasContent: !isEmpty},

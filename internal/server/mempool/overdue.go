@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
@@ -57,6 +58,7 @@ func (o *overdueBallots) handleBallot(peer int, signed *pb.SignedBallot) {
 	}
 	// The leader need not hurry for a ballot without content.
 	body, err := ballot.Decode(signed)
+	err = cmp.Or(err, ballot.CheckFields(o.config.Log.Committee.GetVersion(), signed)) // No leader would order it.
 	if err != nil || !ballot.HasContent(body) || body.GetSequence() <= o.config.Speculative.GetSequence(author) {
 		return
 	}

@@ -217,6 +217,9 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 }
 
 func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monitoring.Monitor, logger *slog.Logger) (*node, error) {
+	if err := log.CheckValidatorVersion(); err != nil {
+		return nil, err
+	}
 	n := &node{config: config, fileSystem: fileSystem, log: log, nextEpochs: make(chan *genesis.Log, 1)}
 	record, err := n.selectKey()
 	if err != nil {

@@ -155,6 +155,7 @@ func (n *node) getStoreOptions() storage.Options {
 	return storage.Options{
 		FS: n.fileSystem, Directory: n.config.DataDirectory, LogID: n.log.ID, Validator: n.log.GetMemberNumber(n.record.GetName()), Logger: n.logger,
 		HotBytes: n.config.Archive.HotWindowBytes, ObserveSync: n.observers.ObserveSync,
+		ProtocolVersion: n.log.Committee.GetVersion(),
 	}
 }
 

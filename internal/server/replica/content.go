@@ -11,7 +11,7 @@ import (
 )
 
 // fixedFieldBytes bounds the fields that every ballot has, and the announcement of a batch or its few texts.
-const fixedFieldBytes = 288 + max(ballot.MaxRationaleBatchBytes, rationale.MaxSmallCutBytes)
+const fixedFieldBytes = 296 + max(ballot.MaxRationaleBatchBytes, rationale.MaxSmallCutBytes)
 
 // ballotContent implements mempool.Content. It divides a ballot among the parts that have something to order.
 type ballotContent struct {

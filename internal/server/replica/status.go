@@ -54,8 +54,12 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	if status.OrderedEpoch = r.config.Log.GetEpoch(); r.speculative.IsEpochEnding() {
 		status.OrderedEpoch++
 	}
-	responsive := r.speculative.GetResponsive()
+	status.ProtocolVersion = r.config.Log.Committee.GetVersion()
+	responsive, upgraded := r.speculative.GetResponsive(), r.speculative.GetUpgraded()
 	for index, validator := range validators {
+		if upgraded.Contains(index) {
+			status.UpgradedValidators = append(status.UpgradedValidators, validator.GetName())
+		}
 		if !responsive.Contains(index) {
 			status.UnresponsiveValidators = append(status.UnresponsiveValidators, validator.GetName())
 		}

@@ -126,8 +126,14 @@ func (d directory) readByPage(name string, offset int64) ([]byte, error) {
 }
 
 // writeChecksummed replaces the named file atomically with a version byte, payload and a checksum.
+// The version is that of the file's format, so the previous release can read what a later one writes.
 func (d directory) writeChecksummed(name string, payload []byte) error {
-	data := append(append(make([]byte, 0, 1+len(payload)+checksumBytes), signing.ProtocolVersion), payload...)
+	return d.writeVersioned(name, payload, signing.BaseVersion)
+}
+
+// writeVersioned is writeChecksummed for a file that releases before the protocol version must refuse.
+func (d directory) writeVersioned(name string, payload []byte, version uint32) error {
+	data := append(append(make([]byte, 0, 1+len(payload)+checksumBytes), byte(version)), payload...)
 	data = binary.BigEndian.AppendUint32(data, computeChecksum(0, data))
 	return d.replaceFile(name, data)
 }
@@ -156,7 +162,7 @@ func (d directory) readChecksummed(name string) ([]byte, error) {
 	return payload, err
 }
 
-// readVersioned is readChecksummed, and also returns the protocol version of the release that wrote the file.
+// readVersioned is readChecksummed, and also returns the version of the file.
 func (d directory) readVersioned(name string) (payload []byte, version uint32, err error) {
 	data, err := d.readSuffix(name, 0)
 	if err != nil {

@@ -40,8 +40,9 @@ func CheckIdentity(options Options) error {
 	return err
 }
 
-// loadIdentity reads or creates the identity, and rewrites a copy that is missing, corrupt or of an earlier version.
-// An earlier release therefore refuses the directory before it can hold anything that the release would misread.
+// loadIdentity reads or creates the identity, and rewrites a copy that is missing, corrupt or of an earlier version than
+// the epoch. An earlier release therefore refuses the directory before it can hold anything that it would misread, and
+// no sooner: installing a release changes no version.
 func loadIdentity(root directory, options Options) (*identity, error) {
 	loaded, staleNames, err := readIdentity(root, options)
 	if err != nil {
@@ -51,17 +52,23 @@ func loadIdentity(root directory, options Options) (*identity, error) {
 	if err != nil {
 		return nil, err
 	}
+	storedVersion, err := ReadVersion(root.fs, root.path) // The epoch can be earlier if its proof was lost.
+	if err != nil {
+		return nil, err
+	}
 	for _, name := range staleNames {
 		if root.hasCorruptInode(name) {
 			options.Logger.Error("the identity has only one copy until fsck has repaired the other", "path", root.getPath(name))
 			continue
 		}
-		if err := root.writeChecksummed(name, encoded); err != nil {
+		if err := root.writeVersioned(name, encoded, max(storedVersion, options.getProtocolVersion())); err != nil {
 			return nil, err
 		}
 	}
 	return loaded, root.sync()
 }
+
+func (o Options) getProtocolVersion() uint32 { return max(o.ProtocolVersion, signing.BaseVersion) }
 
 // readIdentity returns a new identity for an empty directory. staleNames are the files that need to be written.
 func readIdentity(root directory, options Options) (loaded *identity, staleNames []string, err error) {
@@ -69,7 +76,7 @@ func readIdentity(root directory, options Options) (loaded *identity, staleNames
 	for _, name := range identityFileNames {
 		switch payload, version, err := root.readVersioned(name); {
 		case err == nil:
-			if encoded = payload; version != signing.ProtocolVersion {
+			if encoded = payload; version < options.getProtocolVersion() {
 				staleNames = append(staleNames, name)
 			}
 		case isDataLoss(err):

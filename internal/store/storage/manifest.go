@@ -164,10 +164,12 @@ func (d *snapshotDirectory) readParts(names []string) ([][]byte, error) {
 
 func (d *snapshotDirectory) setCurrent(current *manifest, parts [][]byte) {
 	d.current, d.currentParts, d.partNames = current, parts, make(map[partID]string, len(parts))
-	d.currentFiles = []startupFile{{d.directory, formatManifestName(current.Generation), current.encode()}}
+	d.currentFiles = []startupFile{
+		{directory: d.directory, name: formatManifestName(current.Generation), payload: current.encode()},
+	}
 	for i, part := range parts {
 		d.partNames[makePartID(part)] = current.PartNames[i]
-		d.currentFiles = append(d.currentFiles, startupFile{d.directory, current.PartNames[i], part})
+		d.currentFiles = append(d.currentFiles, startupFile{directory: d.directory, name: current.PartNames[i], payload: part})
 	}
 }
 

@@ -34,6 +34,8 @@ type Options struct {
 	Directory string
 	LogID     signing.Digest
 	Validator int
+	// ProtocolVersion is that of the epoch; the default is signing.BaseVersion. Earlier releases refuse the directory.
+	ProtocolVersion uint32
 	// SegmentBytes is the size at which a log segment ends; the default is 32 MiB. It may change between runs.
 	SegmentBytes int64
 	// HotBytes is the size of the hot window; the default is DefaultHotBytes. It may change between runs.

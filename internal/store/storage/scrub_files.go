@@ -3,6 +3,8 @@ package storage
 import (
 	"fmt"
 	"slices"
+
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // scrubFileBytes is the size at which one call of Scrub stops reading startup files. Its last file may exceed it.
@@ -14,13 +16,15 @@ type startupFile struct {
 	directory directory
 	name      string
 	payload   []byte
+	// version is 0 for signing.BaseVersion.
+	version uint32
 }
 
 // loadRootFiles keeps the payloads of the identity and of the epochs, which do not change while the store is in use.
 func (s *Store) loadRootFiles() error {
 	for _, name := range append([]string{s.rootNames[epochsFileName]}, identityFileNames[:]...) {
-		if payload, err := s.root.readChecksummed(name); err == nil {
-			s.rootFiles = append(s.rootFiles, startupFile{s.root, name, payload})
+		if payload, version, err := s.root.readVersioned(name); err == nil {
+			s.rootFiles = append(s.rootFiles, startupFile{s.root, name, payload, version})
 		} else if !isDataLoss(err) {
 			return err
 		}
@@ -41,7 +45,8 @@ func (s *Store) scrubStartupFiles() error {
 		if isDataLoss(err) {
 			s.logger.Error("rewriting a damaged file", "path", file.directory.getPath(file.name), "error", err)
 			err = s.runSticky(func() error {
-				if err := file.directory.writeChecksummed(file.name, file.payload); err != nil {
+				version := max(file.version, signing.BaseVersion)
+				if err := file.directory.writeVersioned(file.name, file.payload, version); err != nil {
 					return err
 				}
 				return file.directory.sync()

@@ -2,7 +2,7 @@ package storage
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-// ReadVersion returns the protocol version of the last release that has opened dataDirectory, or 0 if none has.
+// ReadVersion returns the latest protocol version in which dataDirectory was opened, or 0 if it never was.
 func ReadVersion(fileSystem vfs.FS, dataDirectory string) (latestVersion uint32, err error) {
 	for _, name := range identityFileNames {
 		_, version, err := directory{fileSystem, dataDirectory}.readVersioned(name)

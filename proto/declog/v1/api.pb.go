@@ -1703,9 +1703,13 @@ type GetStatusResponse struct {
 	// Describes a proof that the validator has received of a second history of the log, or is empty.
 	SecondHistory string `protobuf:"bytes,120,opt,name=second_history,json=secondHistory,proto3" json:"second_history,omitempty"`
 	// In the order of the configuration.
-	ClientGroups  []*ClientGroupStatus `protobuf:"bytes,140,rep,name=client_groups,json=clientGroups,proto3" json:"client_groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClientGroups []*ClientGroupStatus `protobuf:"bytes,140,rep,name=client_groups,json=clientGroups,proto3" json:"client_groups,omitempty"`
+	// The protocol version of the epoch. The header Declog-Protocol-Version has the highest that the release implements.
+	ProtocolVersion uint32 `protobuf:"varint,160,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	// The responsive validators whose latest ordered ballot reports a later protocol version.
+	UpgradedValidators []string `protobuf:"bytes,161,rep,name=upgraded_validators,json=upgradedValidators,proto3" json:"upgraded_validators,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1965,6 +1969,20 @@ func (x *GetStatusResponse) GetSecondHistory() string {
 func (x *GetStatusResponse) GetClientGroups() []*ClientGroupStatus {
 	if x != nil {
 		return x.ClientGroups
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetUpgradedValidators() []string {
+	if x != nil {
+		return x.UpgradedValidators
 	}
 	return nil
 }
@@ -2664,7 +2682,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\xad\v\n" +
+	"\x10GetStatusRequest\"\x8b\f\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -2700,7 +2718,9 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"judgeFault\x128\n" +
 	"\x18degraded_judge_endpoints\x18o \x03(\tR\x16degradedJudgeEndpoints\x12%\n" +
 	"\x0esecond_history\x18x \x01(\tR\rsecondHistory\x12B\n" +
-	"\rclient_groups\x18\x8c\x01 \x03(\v2\x1c.declog.v1.ClientGroupStatusR\fclientGroups\"\x93\x03\n" +
+	"\rclient_groups\x18\x8c\x01 \x03(\v2\x1c.declog.v1.ClientGroupStatusR\fclientGroups\x12*\n" +
+	"\x10protocol_version\x18\xa0\x01 \x01(\rR\x0fprotocolVersion\x120\n" +
+	"\x13upgraded_validators\x18\xa1\x01 \x03(\tR\x12upgradedValidators\"\x93\x03\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12,\n" +

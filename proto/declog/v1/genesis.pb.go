@@ -324,11 +324,13 @@ type Configuration struct {
 	Exemptions *ExemptionList `protobuf:"bytes,21,opt,name=exemptions,proto3" json:"exemptions,omitempty"`
 	// The domains whose proposals are judged but not decided, and whose calls a gateway passes. None of them has a profile.
 	ObservedDomains []string `protobuf:"bytes,30,rep,name=observed_domains,json=observedDomains,proto3" json:"observed_domains,omitempty"`
-	// The rules under which proposals are decided. Absent in version 1.
-	ProtocolVersion uint32         `protobuf:"varint,50,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	ClientGroups    []*ClientGroup `protobuf:"bytes,70,rep,name=client_groups,json=clientGroups,proto3" json:"client_groups,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Absent in version 1, and 2 in versions 2 to 6. Any later version has its own number.
+	ProtocolVersion uint32 `protobuf:"varint,50,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	// A client of an earlier protocol version refuses the checkpoints of the epoch. Absent up to version 6.
+	MinVerifierVersion uint32         `protobuf:"varint,51,opt,name=min_verifier_version,json=minVerifierVersion,proto3" json:"min_verifier_version,omitempty"`
+	ClientGroups       []*ClientGroup `protobuf:"bytes,70,rep,name=client_groups,json=clientGroups,proto3" json:"client_groups,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -448,6 +450,13 @@ func (x *Configuration) GetObservedDomains() []string {
 func (x *Configuration) GetProtocolVersion() uint32 {
 	if x != nil {
 		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *Configuration) GetMinVerifierVersion() uint32 {
+	if x != nil {
+		return x.MinVerifierVersion
 	}
 	return 0
 }
@@ -695,10 +704,14 @@ type Membership struct {
 	// The distinct sizes of the committees that membership changes have replaced, in ascending order. They determine the shard counts of old data.
 	EarlierSizes []uint32 `protobuf:"varint,4,rep,packed,name=earlier_sizes,json=earlierSizes,proto3" json:"earlier_sizes,omitempty"`
 	// The values that hold throughout the epoch. Each is absent if it equals that of genesis.
-	ProtocolVersion uint32      `protobuf:"varint,50,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	Parameters      *Parameters `protobuf:"bytes,51,opt,name=parameters,proto3" json:"parameters,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	ProtocolVersion    uint32      `protobuf:"varint,50,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	Parameters         *Parameters `protobuf:"bytes,51,opt,name=parameters,proto3" json:"parameters,omitempty"`
+	MinVerifierVersion uint32      `protobuf:"varint,52,opt,name=min_verifier_version,json=minVerifierVersion,proto3" json:"min_verifier_version,omitempty"`
+	// Whatever a later version adds to an epoch. Every release hashes these bytes without decoding them, and so can verify
+	// the proofs of later epochs. Empty in version 6.
+	Extension     []byte `protobuf:"bytes,53,opt,name=extension,proto3" json:"extension,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -769,6 +782,20 @@ func (x *Membership) GetProtocolVersion() uint32 {
 func (x *Membership) GetParameters() *Parameters {
 	if x != nil {
 		return x.Parameters
+	}
+	return nil
+}
+
+func (x *Membership) GetMinVerifierVersion() uint32 {
+	if x != nil {
+		return x.MinVerifierVersion
+	}
+	return 0
+}
+
+func (x *Membership) GetExtension() []byte {
+	if x != nil {
+		return x.Extension
 	}
 	return nil
 }
@@ -2169,7 +2196,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"signatures\"N\n" +
 	"\x12SuccessorSignature\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xde\x05\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x90\x06\n" +
 	"\rConfiguration\x124\n" +
 	"\n" +
 	"validators\x18\x01 \x03(\v2\x14.declog.v1.ValidatorR\n" +
@@ -2190,7 +2217,8 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"exemptions\x18\x15 \x01(\v2\x18.declog.v1.ExemptionListR\n" +
 	"exemptions\x12)\n" +
 	"\x10observed_domains\x18\x1e \x03(\tR\x0fobservedDomains\x12)\n" +
-	"\x10protocol_version\x182 \x01(\rR\x0fprotocolVersion\x12;\n" +
+	"\x10protocol_version\x182 \x01(\rR\x0fprotocolVersion\x120\n" +
+	"\x14min_verifier_version\x183 \x01(\rR\x12minVerifierVersion\x12;\n" +
 	"\rclient_groups\x18F \x03(\v2\x16.declog.v1.ClientGroupR\fclientGroups\"Z\n" +
 	"\vOperatorSet\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.declog.v1.OperatorR\amembers\x12\x1c\n" +
@@ -2212,7 +2240,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\vapi_address\x18\t \x01(\tR\n" +
 	"apiAddress\x12\x12\n" +
 	"\x04zone\x18\n" +
-	" \x01(\tR\x04zone\"\x88\x02\n" +
+	" \x01(\tR\x04zone\"\xd8\x02\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x124\n" +
@@ -2224,7 +2252,9 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\x10protocol_version\x182 \x01(\rR\x0fprotocolVersion\x125\n" +
 	"\n" +
 	"parameters\x183 \x01(\v2\x15.declog.v1.ParametersR\n" +
-	"parameters\"\x80\x01\n" +
+	"parameters\x120\n" +
+	"\x14min_verifier_version\x184 \x01(\rR\x12minVerifierVersion\x12\x1c\n" +
+	"\textension\x185 \x01(\fR\textension\"\x80\x01\n" +
 	"\x06Client\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -351,6 +351,7 @@ type Operation struct {
 	//	*Operation_DrawSample
 	//	*Operation_SetProtocolVersion
 	//	*Operation_SetParameters
+	//	*Operation_FinalizeVersion
 	//	*Operation_SetClientGroup
 	//	*Operation_RemoveClientGroup
 	Body          isOperation_Body `protobuf_oneof:"body"`
@@ -602,6 +603,15 @@ func (x *Operation) GetSetParameters() *Parameters {
 	return nil
 }
 
+func (x *Operation) GetFinalizeVersion() *Finalization {
+	if x != nil {
+		if x, ok := x.Body.(*Operation_FinalizeVersion); ok {
+			return x.FinalizeVersion
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetSetClientGroup() *ClientGroup {
 	if x != nil {
 		if x, ok := x.Body.(*Operation_SetClientGroup); ok {
@@ -729,6 +739,11 @@ type Operation_SetParameters struct {
 	SetParameters *Parameters `protobuf:"bytes,51,opt,name=set_parameters,json=setParameters,proto3,oneof"`
 }
 
+type Operation_FinalizeVersion struct {
+	// Ends the epoch. It must be the only operation.
+	FinalizeVersion *Finalization `protobuf:"bytes,52,opt,name=finalize_version,json=finalizeVersion,proto3,oneof"`
+}
+
 type Operation_SetClientGroup struct {
 	// Adds a group, or replaces the one with its name.
 	SetClientGroup *ClientGroup `protobuf:"bytes,70,opt,name=set_client_group,json=setClientGroup,proto3,oneof"`
@@ -784,9 +799,75 @@ func (*Operation_SetProtocolVersion) isOperation_Body() {}
 
 func (*Operation_SetParameters) isOperation_Body() {}
 
+func (*Operation_FinalizeVersion) isOperation_Body() {}
+
 func (*Operation_SetClientGroup) isOperation_Body() {}
 
 func (*Operation_RemoveClientGroup) isOperation_Body() {}
+
+// Finalization ends a rolling upgrade: the next epoch has the next protocol version. Its validity depends only on the
+// replicated state, so a release orders it without implementing that version.
+type Finalization struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The new value of Configuration.min_verifier_version, from 6 to version.
+	MinVerifierVersion uint32 `protobuf:"varint,2,opt,name=min_verifier_version,json=minVerifierVersion,proto3" json:"min_verifier_version,omitempty"`
+	// Permits validators that have not reported the version, if the others can commit without any f of them.
+	AllowsMissing bool `protobuf:"varint,3,opt,name=allows_missing,json=allowsMissing,proto3" json:"allows_missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finalization) Reset() {
+	*x = Finalization{}
+	mi := &file_declog_v1_governance_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finalization) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finalization) ProtoMessage() {}
+
+func (x *Finalization) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_governance_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finalization.ProtoReflect.Descriptor instead.
+func (*Finalization) Descriptor() ([]byte, []int) {
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Finalization) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Finalization) GetMinVerifierVersion() uint32 {
+	if x != nil {
+		return x.MinVerifierVersion
+	}
+	return 0
+}
+
+func (x *Finalization) GetAllowsMissing() bool {
+	if x != nil {
+		return x.AllowsMissing
+	}
+	return false
+}
 
 // SampleDraw adds random earlier observations to those that a calibration must use.
 // Its seed is H("sample-seed", secret, entry).
@@ -802,7 +883,7 @@ type SampleDraw struct {
 
 func (x *SampleDraw) Reset() {
 	*x = SampleDraw{}
-	mi := &file_declog_v1_governance_proto_msgTypes[3]
+	mi := &file_declog_v1_governance_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +895,7 @@ func (x *SampleDraw) String() string {
 func (*SampleDraw) ProtoMessage() {}
 
 func (x *SampleDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[3]
+	mi := &file_declog_v1_governance_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +908,7 @@ func (x *SampleDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleDraw.ProtoReflect.Descriptor instead.
 func (*SampleDraw) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SampleDraw) GetDomain() string {
@@ -862,7 +943,7 @@ type OperatorChange struct {
 
 func (x *OperatorChange) Reset() {
 	*x = OperatorChange{}
-	mi := &file_declog_v1_governance_proto_msgTypes[4]
+	mi := &file_declog_v1_governance_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +955,7 @@ func (x *OperatorChange) String() string {
 func (*OperatorChange) ProtoMessage() {}
 
 func (x *OperatorChange) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[4]
+	mi := &file_declog_v1_governance_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +968,7 @@ func (x *OperatorChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorChange.ProtoReflect.Descriptor instead.
 func (*OperatorChange) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OperatorChange) GetMembers() []*ProvenOperator {
@@ -915,7 +996,7 @@ type ProvenOperator struct {
 
 func (x *ProvenOperator) Reset() {
 	*x = ProvenOperator{}
-	mi := &file_declog_v1_governance_proto_msgTypes[5]
+	mi := &file_declog_v1_governance_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1008,7 @@ func (x *ProvenOperator) String() string {
 func (*ProvenOperator) ProtoMessage() {}
 
 func (x *ProvenOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[5]
+	mi := &file_declog_v1_governance_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1021,7 @@ func (x *ProvenOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenOperator.ProtoReflect.Descriptor instead.
 func (*ProvenOperator) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProvenOperator) GetOperator() *Operator {
@@ -968,7 +1049,7 @@ type MembershipChange struct {
 
 func (x *MembershipChange) Reset() {
 	*x = MembershipChange{}
-	mi := &file_declog_v1_governance_proto_msgTypes[6]
+	mi := &file_declog_v1_governance_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1061,7 @@ func (x *MembershipChange) String() string {
 func (*MembershipChange) ProtoMessage() {}
 
 func (x *MembershipChange) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[6]
+	mi := &file_declog_v1_governance_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1074,7 @@ func (x *MembershipChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipChange.ProtoReflect.Descriptor instead.
 func (*MembershipChange) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MembershipChange) GetMembers() []*Member {
@@ -1021,7 +1102,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_declog_v1_governance_proto_msgTypes[7]
+	mi := &file_declog_v1_governance_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1114,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[7]
+	mi := &file_declog_v1_governance_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1127,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Member) GetValidator() *Validator {
@@ -1074,7 +1155,7 @@ type ClientScope struct {
 
 func (x *ClientScope) Reset() {
 	*x = ClientScope{}
-	mi := &file_declog_v1_governance_proto_msgTypes[8]
+	mi := &file_declog_v1_governance_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1167,7 @@ func (x *ClientScope) String() string {
 func (*ClientScope) ProtoMessage() {}
 
 func (x *ClientScope) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[8]
+	mi := &file_declog_v1_governance_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1180,7 @@ func (x *ClientScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientScope.ProtoReflect.Descriptor instead.
 func (*ClientScope) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClientScope) GetClient() string {
@@ -1126,7 +1207,7 @@ type JudgeVersion struct {
 
 func (x *JudgeVersion) Reset() {
 	*x = JudgeVersion{}
-	mi := &file_declog_v1_governance_proto_msgTypes[9]
+	mi := &file_declog_v1_governance_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1219,7 @@ func (x *JudgeVersion) String() string {
 func (*JudgeVersion) ProtoMessage() {}
 
 func (x *JudgeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[9]
+	mi := &file_declog_v1_governance_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1232,7 @@ func (x *JudgeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeVersion.ProtoReflect.Descriptor instead.
 func (*JudgeVersion) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JudgeVersion) GetLineage() string {
@@ -1182,7 +1263,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_declog_v1_governance_proto_msgTypes[10]
+	mi := &file_declog_v1_governance_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1275,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[10]
+	mi := &file_declog_v1_governance_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1288,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Suspension) GetSequence() uint64 {
@@ -1243,7 +1324,7 @@ type AuditLabel struct {
 
 func (x *AuditLabel) Reset() {
 	*x = AuditLabel{}
-	mi := &file_declog_v1_governance_proto_msgTypes[11]
+	mi := &file_declog_v1_governance_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1336,7 @@ func (x *AuditLabel) String() string {
 func (*AuditLabel) ProtoMessage() {}
 
 func (x *AuditLabel) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[11]
+	mi := &file_declog_v1_governance_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1349,7 @@ func (x *AuditLabel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditLabel.ProtoReflect.Descriptor instead.
 func (*AuditLabel) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuditLabel) GetEntryIndex() uint64 {
@@ -1304,7 +1385,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_declog_v1_governance_proto_msgTypes[12]
+	mi := &file_declog_v1_governance_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1397,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[12]
+	mi := &file_declog_v1_governance_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1410,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Withdrawal) GetEntryIndex() uint64 {
@@ -1357,7 +1438,7 @@ type SuspensionRecord struct {
 
 func (x *SuspensionRecord) Reset() {
 	*x = SuspensionRecord{}
-	mi := &file_declog_v1_governance_proto_msgTypes[13]
+	mi := &file_declog_v1_governance_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1450,7 @@ func (x *SuspensionRecord) String() string {
 func (*SuspensionRecord) ProtoMessage() {}
 
 func (x *SuspensionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[13]
+	mi := &file_declog_v1_governance_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1463,7 @@ func (x *SuspensionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspensionRecord.ProtoReflect.Descriptor instead.
 func (*SuspensionRecord) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SuspensionRecord) GetDomain() string {
@@ -1416,7 +1497,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_declog_v1_governance_proto_msgTypes[14]
+	mi := &file_declog_v1_governance_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1509,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[14]
+	mi := &file_declog_v1_governance_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1522,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Resolution) GetEscalationIndex() uint64 {
@@ -1490,7 +1571,7 @@ type OperatorSignature struct {
 
 func (x *OperatorSignature) Reset() {
 	*x = OperatorSignature{}
-	mi := &file_declog_v1_governance_proto_msgTypes[15]
+	mi := &file_declog_v1_governance_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1583,7 @@ func (x *OperatorSignature) String() string {
 func (*OperatorSignature) ProtoMessage() {}
 
 func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[15]
+	mi := &file_declog_v1_governance_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1596,7 @@ func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorSignature.ProtoReflect.Descriptor instead.
 func (*OperatorSignature) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OperatorSignature) GetOperator() string {
@@ -1546,7 +1627,7 @@ type Governance struct {
 
 func (x *Governance) Reset() {
 	*x = Governance{}
-	mi := &file_declog_v1_governance_proto_msgTypes[16]
+	mi := &file_declog_v1_governance_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1639,7 @@ func (x *Governance) String() string {
 func (*Governance) ProtoMessage() {}
 
 func (x *Governance) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[16]
+	mi := &file_declog_v1_governance_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1652,7 @@ func (x *Governance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Governance.ProtoReflect.Descriptor instead.
 func (*Governance) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Governance) GetAction() *Action {
@@ -1612,7 +1693,7 @@ type ConfigurationVersion struct {
 
 func (x *ConfigurationVersion) Reset() {
 	*x = ConfigurationVersion{}
-	mi := &file_declog_v1_governance_proto_msgTypes[17]
+	mi := &file_declog_v1_governance_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1705,7 @@ func (x *ConfigurationVersion) String() string {
 func (*ConfigurationVersion) ProtoMessage() {}
 
 func (x *ConfigurationVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[17]
+	mi := &file_declog_v1_governance_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1718,7 @@ func (x *ConfigurationVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationVersion.ProtoReflect.Descriptor instead.
 func (*ConfigurationVersion) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfigurationVersion) GetSequence() uint64 {
@@ -1690,7 +1771,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_declog_v1_governance_proto_msgTypes[18]
+	mi := &file_declog_v1_governance_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1783,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[18]
+	mi := &file_declog_v1_governance_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1796,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{18}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Approval) GetActionId() []byte {
@@ -1758,7 +1839,7 @@ type ConfigurationReference struct {
 
 func (x *ConfigurationReference) Reset() {
 	*x = ConfigurationReference{}
-	mi := &file_declog_v1_governance_proto_msgTypes[19]
+	mi := &file_declog_v1_governance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1851,7 @@ func (x *ConfigurationReference) String() string {
 func (*ConfigurationReference) ProtoMessage() {}
 
 func (x *ConfigurationReference) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[19]
+	mi := &file_declog_v1_governance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1864,7 @@ func (x *ConfigurationReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationReference.ProtoReflect.Descriptor instead.
 func (*ConfigurationReference) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{19}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConfigurationReference) GetSequence() uint64 {
@@ -1840,7 +1921,7 @@ type ConfigurationHeader struct {
 
 func (x *ConfigurationHeader) Reset() {
 	*x = ConfigurationHeader{}
-	mi := &file_declog_v1_governance_proto_msgTypes[20]
+	mi := &file_declog_v1_governance_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1933,7 @@ func (x *ConfigurationHeader) String() string {
 func (*ConfigurationHeader) ProtoMessage() {}
 
 func (x *ConfigurationHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[20]
+	mi := &file_declog_v1_governance_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1946,7 @@ func (x *ConfigurationHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationHeader.ProtoReflect.Descriptor instead.
 func (*ConfigurationHeader) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{20}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConfigurationHeader) GetSequence() uint64 {
@@ -1984,7 +2065,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_declog_v1_governance_proto_msgTypes[21]
+	mi := &file_declog_v1_governance_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2077,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[21]
+	mi := &file_declog_v1_governance_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2090,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{21}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Route) GetAction() string {
@@ -2039,7 +2120,7 @@ type RouteTarget struct {
 
 func (x *RouteTarget) Reset() {
 	*x = RouteTarget{}
-	mi := &file_declog_v1_governance_proto_msgTypes[22]
+	mi := &file_declog_v1_governance_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2132,7 @@ func (x *RouteTarget) String() string {
 func (*RouteTarget) ProtoMessage() {}
 
 func (x *RouteTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[22]
+	mi := &file_declog_v1_governance_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2145,7 @@ func (x *RouteTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteTarget.ProtoReflect.Descriptor instead.
 func (*RouteTarget) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{22}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RouteTarget) GetPolicyDigest() []byte {
@@ -2112,7 +2193,7 @@ type ConfigurationExcerpt struct {
 
 func (x *ConfigurationExcerpt) Reset() {
 	*x = ConfigurationExcerpt{}
-	mi := &file_declog_v1_governance_proto_msgTypes[23]
+	mi := &file_declog_v1_governance_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2205,7 @@ func (x *ConfigurationExcerpt) String() string {
 func (*ConfigurationExcerpt) ProtoMessage() {}
 
 func (x *ConfigurationExcerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[23]
+	mi := &file_declog_v1_governance_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2218,7 @@ func (x *ConfigurationExcerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationExcerpt.ProtoReflect.Descriptor instead.
 func (*ConfigurationExcerpt) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{23}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConfigurationExcerpt) GetHeader() *ConfigurationHeader {
@@ -2220,7 +2301,7 @@ type LeafProof struct {
 
 func (x *LeafProof) Reset() {
 	*x = LeafProof{}
-	mi := &file_declog_v1_governance_proto_msgTypes[24]
+	mi := &file_declog_v1_governance_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2313,7 @@ func (x *LeafProof) String() string {
 func (*LeafProof) ProtoMessage() {}
 
 func (x *LeafProof) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[24]
+	mi := &file_declog_v1_governance_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2326,7 @@ func (x *LeafProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeafProof.ProtoReflect.Descriptor instead.
 func (*LeafProof) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{24}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LeafProof) GetIndex() uint64 {
@@ -2293,8 +2374,7 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x14.declog.v1.OperationR\n" +
 	"operations\x121\n" +
-	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\xdb\n" +
-	"\n" +
+	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\xa1\v\n" +
 	"\tOperation\x122\n" +
 	"\n" +
 	"set_policy\x18\x01 \x01(\v2\x11.declog.v1.PolicyH\x00R\tsetPolicy\x12=\n" +
@@ -2325,10 +2405,15 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\vdraw_sample\x18  \x01(\v2\x15.declog.v1.SampleDrawH\x00R\n" +
 	"drawSample\x122\n" +
 	"\x14set_protocol_version\x182 \x01(\rH\x00R\x12setProtocolVersion\x12>\n" +
-	"\x0eset_parameters\x183 \x01(\v2\x15.declog.v1.ParametersH\x00R\rsetParameters\x12B\n" +
+	"\x0eset_parameters\x183 \x01(\v2\x15.declog.v1.ParametersH\x00R\rsetParameters\x12D\n" +
+	"\x10finalize_version\x184 \x01(\v2\x17.declog.v1.FinalizationH\x00R\x0ffinalizeVersion\x12B\n" +
 	"\x10set_client_group\x18F \x01(\v2\x16.declog.v1.ClientGroupH\x00R\x0esetClientGroup\x120\n" +
 	"\x13remove_client_group\x18G \x01(\tH\x00R\x11removeClientGroupB\x06\n" +
-	"\x04body\"Y\n" +
+	"\x04body\"\x81\x01\n" +
+	"\fFinalization\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
+	"\x14min_verifier_version\x18\x02 \x01(\rR\x12minVerifierVersion\x12%\n" +
+	"\x0eallows_missing\x18\x03 \x01(\bR\rallowsMissing\"Y\n" +
 	"\n" +
 	"SampleDraw\x12\x16\n" +
 	"\x06domain\x18\x01 \x01(\tR\x06domain\x12\x12\n" +
@@ -2471,113 +2556,115 @@ func file_declog_v1_governance_proto_rawDescGZIP() []byte {
 	return file_declog_v1_governance_proto_rawDescData
 }
 
-var file_declog_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_declog_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_declog_v1_governance_proto_goTypes = []any{
 	(*Action)(nil),                 // 0: declog.v1.Action
 	(*ConfigurationChange)(nil),    // 1: declog.v1.ConfigurationChange
 	(*Operation)(nil),              // 2: declog.v1.Operation
-	(*SampleDraw)(nil),             // 3: declog.v1.SampleDraw
-	(*OperatorChange)(nil),         // 4: declog.v1.OperatorChange
-	(*ProvenOperator)(nil),         // 5: declog.v1.ProvenOperator
-	(*MembershipChange)(nil),       // 6: declog.v1.MembershipChange
-	(*Member)(nil),                 // 7: declog.v1.Member
-	(*ClientScope)(nil),            // 8: declog.v1.ClientScope
-	(*JudgeVersion)(nil),           // 9: declog.v1.JudgeVersion
-	(*Suspension)(nil),             // 10: declog.v1.Suspension
-	(*AuditLabel)(nil),             // 11: declog.v1.AuditLabel
-	(*Withdrawal)(nil),             // 12: declog.v1.Withdrawal
-	(*SuspensionRecord)(nil),       // 13: declog.v1.SuspensionRecord
-	(*Resolution)(nil),             // 14: declog.v1.Resolution
-	(*OperatorSignature)(nil),      // 15: declog.v1.OperatorSignature
-	(*Governance)(nil),             // 16: declog.v1.Governance
-	(*ConfigurationVersion)(nil),   // 17: declog.v1.ConfigurationVersion
-	(*Approval)(nil),               // 18: declog.v1.Approval
-	(*ConfigurationReference)(nil), // 19: declog.v1.ConfigurationReference
-	(*ConfigurationHeader)(nil),    // 20: declog.v1.ConfigurationHeader
-	(*Route)(nil),                  // 21: declog.v1.Route
-	(*RouteTarget)(nil),            // 22: declog.v1.RouteTarget
-	(*ConfigurationExcerpt)(nil),   // 23: declog.v1.ConfigurationExcerpt
-	(*LeafProof)(nil),              // 24: declog.v1.LeafProof
-	(*Outage)(nil),                 // 25: declog.v1.Outage
-	(*Waiver)(nil),                 // 26: declog.v1.Waiver
-	(*Redaction)(nil),              // 27: declog.v1.Redaction
-	(*Restriction)(nil),            // 28: declog.v1.Restriction
-	(*RestrictionRelease)(nil),     // 29: declog.v1.RestrictionRelease
-	(*Policy)(nil),                 // 30: declog.v1.Policy
-	(*Profile)(nil),                // 31: declog.v1.Profile
-	(*Client)(nil),                 // 32: declog.v1.Client
-	(*Attestor)(nil),               // 33: declog.v1.Attestor
-	(*ReviewerTeam)(nil),           // 34: declog.v1.ReviewerTeam
-	(*LegalHold)(nil),              // 35: declog.v1.LegalHold
-	(*ExemptionList)(nil),          // 36: declog.v1.ExemptionList
-	(*Parameters)(nil),             // 37: declog.v1.Parameters
-	(*ClientGroup)(nil),            // 38: declog.v1.ClientGroup
-	(*Operator)(nil),               // 39: declog.v1.Operator
-	(*Validator)(nil),              // 40: declog.v1.Validator
-	(*DriftEvidence)(nil),          // 41: declog.v1.DriftEvidence
-	(*Proposal)(nil),               // 42: declog.v1.Proposal
-	(*Configuration)(nil),          // 43: declog.v1.Configuration
-	(*Membership)(nil),             // 44: declog.v1.Membership
-	(*OperatorSet)(nil),            // 45: declog.v1.OperatorSet
+	(*Finalization)(nil),           // 3: declog.v1.Finalization
+	(*SampleDraw)(nil),             // 4: declog.v1.SampleDraw
+	(*OperatorChange)(nil),         // 5: declog.v1.OperatorChange
+	(*ProvenOperator)(nil),         // 6: declog.v1.ProvenOperator
+	(*MembershipChange)(nil),       // 7: declog.v1.MembershipChange
+	(*Member)(nil),                 // 8: declog.v1.Member
+	(*ClientScope)(nil),            // 9: declog.v1.ClientScope
+	(*JudgeVersion)(nil),           // 10: declog.v1.JudgeVersion
+	(*Suspension)(nil),             // 11: declog.v1.Suspension
+	(*AuditLabel)(nil),             // 12: declog.v1.AuditLabel
+	(*Withdrawal)(nil),             // 13: declog.v1.Withdrawal
+	(*SuspensionRecord)(nil),       // 14: declog.v1.SuspensionRecord
+	(*Resolution)(nil),             // 15: declog.v1.Resolution
+	(*OperatorSignature)(nil),      // 16: declog.v1.OperatorSignature
+	(*Governance)(nil),             // 17: declog.v1.Governance
+	(*ConfigurationVersion)(nil),   // 18: declog.v1.ConfigurationVersion
+	(*Approval)(nil),               // 19: declog.v1.Approval
+	(*ConfigurationReference)(nil), // 20: declog.v1.ConfigurationReference
+	(*ConfigurationHeader)(nil),    // 21: declog.v1.ConfigurationHeader
+	(*Route)(nil),                  // 22: declog.v1.Route
+	(*RouteTarget)(nil),            // 23: declog.v1.RouteTarget
+	(*ConfigurationExcerpt)(nil),   // 24: declog.v1.ConfigurationExcerpt
+	(*LeafProof)(nil),              // 25: declog.v1.LeafProof
+	(*Outage)(nil),                 // 26: declog.v1.Outage
+	(*Waiver)(nil),                 // 27: declog.v1.Waiver
+	(*Redaction)(nil),              // 28: declog.v1.Redaction
+	(*Restriction)(nil),            // 29: declog.v1.Restriction
+	(*RestrictionRelease)(nil),     // 30: declog.v1.RestrictionRelease
+	(*Policy)(nil),                 // 31: declog.v1.Policy
+	(*Profile)(nil),                // 32: declog.v1.Profile
+	(*Client)(nil),                 // 33: declog.v1.Client
+	(*Attestor)(nil),               // 34: declog.v1.Attestor
+	(*ReviewerTeam)(nil),           // 35: declog.v1.ReviewerTeam
+	(*LegalHold)(nil),              // 36: declog.v1.LegalHold
+	(*ExemptionList)(nil),          // 37: declog.v1.ExemptionList
+	(*Parameters)(nil),             // 38: declog.v1.Parameters
+	(*ClientGroup)(nil),            // 39: declog.v1.ClientGroup
+	(*Operator)(nil),               // 40: declog.v1.Operator
+	(*Validator)(nil),              // 41: declog.v1.Validator
+	(*DriftEvidence)(nil),          // 42: declog.v1.DriftEvidence
+	(*Proposal)(nil),               // 43: declog.v1.Proposal
+	(*Configuration)(nil),          // 44: declog.v1.Configuration
+	(*Membership)(nil),             // 45: declog.v1.Membership
+	(*OperatorSet)(nil),            // 46: declog.v1.OperatorSet
 }
 var file_declog_v1_governance_proto_depIdxs = []int32{
 	1,  // 0: declog.v1.Action.change:type_name -> declog.v1.ConfigurationChange
-	10, // 1: declog.v1.Action.suspension:type_name -> declog.v1.Suspension
-	14, // 2: declog.v1.Action.resolution:type_name -> declog.v1.Resolution
-	25, // 3: declog.v1.Action.outage:type_name -> declog.v1.Outage
-	26, // 4: declog.v1.Action.waiver:type_name -> declog.v1.Waiver
-	11, // 5: declog.v1.Action.label:type_name -> declog.v1.AuditLabel
-	27, // 6: declog.v1.Action.redaction:type_name -> declog.v1.Redaction
-	28, // 7: declog.v1.Action.restriction:type_name -> declog.v1.Restriction
-	29, // 8: declog.v1.Action.restriction_release:type_name -> declog.v1.RestrictionRelease
-	12, // 9: declog.v1.Action.withdrawal:type_name -> declog.v1.Withdrawal
+	11, // 1: declog.v1.Action.suspension:type_name -> declog.v1.Suspension
+	15, // 2: declog.v1.Action.resolution:type_name -> declog.v1.Resolution
+	26, // 3: declog.v1.Action.outage:type_name -> declog.v1.Outage
+	27, // 4: declog.v1.Action.waiver:type_name -> declog.v1.Waiver
+	12, // 5: declog.v1.Action.label:type_name -> declog.v1.AuditLabel
+	28, // 6: declog.v1.Action.redaction:type_name -> declog.v1.Redaction
+	29, // 7: declog.v1.Action.restriction:type_name -> declog.v1.Restriction
+	30, // 8: declog.v1.Action.restriction_release:type_name -> declog.v1.RestrictionRelease
+	13, // 9: declog.v1.Action.withdrawal:type_name -> declog.v1.Withdrawal
 	2,  // 10: declog.v1.ConfigurationChange.operations:type_name -> declog.v1.Operation
-	30, // 11: declog.v1.Operation.set_policy:type_name -> declog.v1.Policy
-	31, // 12: declog.v1.Operation.install_profile:type_name -> declog.v1.Profile
-	32, // 13: declog.v1.Operation.register_client:type_name -> declog.v1.Client
-	8,  // 14: declog.v1.Operation.scope_client:type_name -> declog.v1.ClientScope
-	33, // 15: declog.v1.Operation.register_attestor:type_name -> declog.v1.Attestor
-	9,  // 16: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
-	13, // 17: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
-	4,  // 18: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorChange
-	34, // 19: declog.v1.Operation.register_team:type_name -> declog.v1.ReviewerTeam
-	6,  // 20: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
-	35, // 21: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
-	36, // 22: declog.v1.Operation.set_exemptions:type_name -> declog.v1.ExemptionList
-	3,  // 23: declog.v1.Operation.draw_sample:type_name -> declog.v1.SampleDraw
-	37, // 24: declog.v1.Operation.set_parameters:type_name -> declog.v1.Parameters
-	38, // 25: declog.v1.Operation.set_client_group:type_name -> declog.v1.ClientGroup
-	5,  // 26: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
-	39, // 27: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
-	7,  // 28: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
-	40, // 29: declog.v1.Member.validator:type_name -> declog.v1.Validator
-	41, // 30: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
-	42, // 31: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
-	0,  // 32: declog.v1.Governance.action:type_name -> declog.v1.Action
-	15, // 33: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
-	17, // 34: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
-	43, // 35: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
-	18, // 36: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
-	44, // 37: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
-	45, // 38: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
-	15, // 39: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
-	9,  // 40: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
-	22, // 41: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
-	20, // 42: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
-	18, // 43: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
-	32, // 44: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
-	24, // 45: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
-	21, // 46: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
-	24, // 47: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
-	30, // 48: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
-	33, // 49: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
-	34, // 50: declog.v1.ConfigurationExcerpt.team:type_name -> declog.v1.ReviewerTeam
-	24, // 51: declog.v1.ConfigurationExcerpt.team_proof:type_name -> declog.v1.LeafProof
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	31, // 11: declog.v1.Operation.set_policy:type_name -> declog.v1.Policy
+	32, // 12: declog.v1.Operation.install_profile:type_name -> declog.v1.Profile
+	33, // 13: declog.v1.Operation.register_client:type_name -> declog.v1.Client
+	9,  // 14: declog.v1.Operation.scope_client:type_name -> declog.v1.ClientScope
+	34, // 15: declog.v1.Operation.register_attestor:type_name -> declog.v1.Attestor
+	10, // 16: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
+	14, // 17: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
+	5,  // 18: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorChange
+	35, // 19: declog.v1.Operation.register_team:type_name -> declog.v1.ReviewerTeam
+	7,  // 20: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
+	36, // 21: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
+	37, // 22: declog.v1.Operation.set_exemptions:type_name -> declog.v1.ExemptionList
+	4,  // 23: declog.v1.Operation.draw_sample:type_name -> declog.v1.SampleDraw
+	38, // 24: declog.v1.Operation.set_parameters:type_name -> declog.v1.Parameters
+	3,  // 25: declog.v1.Operation.finalize_version:type_name -> declog.v1.Finalization
+	39, // 26: declog.v1.Operation.set_client_group:type_name -> declog.v1.ClientGroup
+	6,  // 27: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
+	40, // 28: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
+	8,  // 29: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
+	41, // 30: declog.v1.Member.validator:type_name -> declog.v1.Validator
+	42, // 31: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
+	43, // 32: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
+	0,  // 33: declog.v1.Governance.action:type_name -> declog.v1.Action
+	16, // 34: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
+	18, // 35: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
+	44, // 36: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
+	19, // 37: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
+	45, // 38: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
+	46, // 39: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
+	16, // 40: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
+	10, // 41: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
+	23, // 42: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
+	21, // 43: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
+	19, // 44: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
+	33, // 45: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
+	25, // 46: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
+	22, // 47: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
+	25, // 48: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
+	31, // 49: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
+	34, // 50: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
+	35, // 51: declog.v1.ConfigurationExcerpt.team:type_name -> declog.v1.ReviewerTeam
+	25, // 52: declog.v1.ConfigurationExcerpt.team_proof:type_name -> declog.v1.LeafProof
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_governance_proto_init() }
@@ -2630,6 +2717,7 @@ func file_declog_v1_governance_proto_init() {
 		(*Operation_DrawSample)(nil),
 		(*Operation_SetProtocolVersion)(nil),
 		(*Operation_SetParameters)(nil),
+		(*Operation_FinalizeVersion)(nil),
 		(*Operation_SetClientGroup)(nil),
 		(*Operation_RemoveClientGroup)(nil),
 	}
@@ -2639,7 +2727,7 @@ func file_declog_v1_governance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_governance_proto_rawDesc), len(file_declog_v1_governance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

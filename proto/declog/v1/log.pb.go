@@ -267,7 +267,9 @@ type Ballot struct {
 	// Replaces rationale_ciphertexts in what the validator signs and in what clients get. No ballot of a block has it.
 	RationaleCiphertextsDigest []byte `protobuf:"bytes,19,opt,name=rationale_ciphertexts_digest,json=rationaleCiphertextsDigest,proto3" json:"rationale_ciphertexts_digest,omitempty"`
 	// Absent while the validator's last credit holds. The ledger ignores it.
-	Credit        *Credit `protobuf:"bytes,23,opt,name=credit,proto3" json:"credit,omitempty"`
+	Credit *Credit `protobuf:"bytes,23,opt,name=credit,proto3" json:"credit,omitempty"`
+	// The highest protocol version that the validator's release implements. Absent if that is the version of the epoch.
+	MaxVersion    uint32 `protobuf:"varint,30,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +442,13 @@ func (x *Ballot) GetCredit() *Credit {
 		return x.Credit
 	}
 	return nil
+}
+
+func (x *Ballot) GetMaxVersion() uint32 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
 }
 
 // SignedAction is a governance action as it is submitted.
@@ -685,7 +694,9 @@ type Checkpoint struct {
 	// Set if the block at height is the last of its epoch.
 	EpochEnd *EpochEnd `protobuf:"bytes,6,opt,name=epoch_end,json=epochEnd,proto3" json:"epoch_end,omitempty"`
 	// The archive's open segment ends with the next block, if that block carries this checkpoint.
-	EndsSegment   bool `protobuf:"varint,7,opt,name=ends_segment,json=endsSegment,proto3" json:"ends_segment,omitempty"`
+	EndsSegment bool `protobuf:"varint,7,opt,name=ends_segment,json=endsSegment,proto3" json:"ends_segment,omitempty"`
+	// Like Membership.extension. Empty in version 6.
+	Extension     []byte `protobuf:"bytes,8,opt,name=extension,proto3" json:"extension,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,6 +778,13 @@ func (x *Checkpoint) GetEndsSegment() bool {
 		return x.EndsSegment
 	}
 	return false
+}
+
+func (x *Checkpoint) GetExtension() []byte {
+	if x != nil {
+		return x.Extension
+	}
+	return nil
 }
 
 type EpochEnd struct {
@@ -1864,7 +1882,7 @@ var File_declog_v1_log_proto protoreflect.FileDescriptor
 
 const file_declog_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x15declog/v1/claim.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x14declog/v1/load.proto\x1a\x18declog/v1/proposal.proto\"\xa8\x06\n" +
+	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x15declog/v1/claim.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x14declog/v1/load.proto\x1a\x18declog/v1/proposal.proto\"\xc9\x06\n" +
 	"\x06Ballot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x1a\n" +
@@ -1888,7 +1906,9 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x1arationale_acknowledgements\x18\x11 \x01(\fR\x19rationaleAcknowledgements\x123\n" +
 	"\x15rationale_ciphertexts\x18\x12 \x01(\fR\x14rationaleCiphertexts\x12@\n" +
 	"\x1crationale_ciphertexts_digest\x18\x13 \x01(\fR\x1arationaleCiphertextsDigest\x12)\n" +
-	"\x06credit\x18\x17 \x01(\v2\x11.declog.v1.CreditR\x06credit\"\xa9\x01\n" +
+	"\x06credit\x18\x17 \x01(\v2\x11.declog.v1.CreditR\x06credit\x12\x1f\n" +
+	"\vmax_version\x18\x1e \x01(\rR\n" +
+	"maxVersion\"\xa9\x01\n" +
 	"\fSignedAction\x12)\n" +
 	"\x06action\x18\x01 \x01(\v2\x11.declog.v1.ActionR\x06action\x12<\n" +
 	"\n" +
@@ -1905,7 +1925,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12$\n" +
 	"\x0evoted_block_id\x18\x03 \x01(\fR\fvotedBlockId\"<\n" +
 	"\aPayload\x121\n" +
-	"\aballots\x18\x01 \x03(\v2\x17.declog.v1.SignedBallotR\aballots\"\x81\x02\n" +
+	"\aballots\x18\x01 \x03(\v2\x17.declog.v1.SignedBallotR\aballots\"\x9f\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x19\n" +
@@ -1914,7 +1934,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x0fsnapshot_height\x18\x04 \x01(\x04R\x0esnapshotHeight\x12'\n" +
 	"\x0fsnapshot_digest\x18\x05 \x01(\fR\x0esnapshotDigest\x120\n" +
 	"\tepoch_end\x18\x06 \x01(\v2\x13.declog.v1.EpochEndR\bepochEnd\x12!\n" +
-	"\fends_segment\x18\a \x01(\bR\vendsSegment\"R\n" +
+	"\fends_segment\x18\a \x01(\bR\vendsSegment\x12\x1c\n" +
+	"\textension\x18\b \x01(\fR\textension\"R\n" +
 	"\bEpochEnd\x12\x19\n" +
 	"\bblock_id\x18\x01 \x01(\fR\ablockId\x12+\n" +
 	"\x11membership_digest\x18\x02 \x01(\fR\x10membershipDigest\"\xfa\x01\n" +

@@ -839,8 +839,10 @@ type SnapshotValidator struct {
 	RationaleUsageBytes     int64  `protobuf:"zigzag64,10,opt,name=rationale_usage_bytes,json=rationaleUsageBytes,proto3" json:"rationale_usage_bytes,omitempty"`
 	ConvertedRationaleBytes int64  `protobuf:"varint,11,opt,name=converted_rationale_bytes,json=convertedRationaleBytes,proto3" json:"converted_rationale_bytes,omitempty"`
 	RationaleSequence       uint64 `protobuf:"varint,12,opt,name=rationale_sequence,json=rationaleSequence,proto3" json:"rationale_sequence,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Ballot.max_version.
+	MaxVersion    uint32 `protobuf:"varint,30,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotValidator) Reset() {
@@ -953,6 +955,13 @@ func (x *SnapshotValidator) GetConvertedRationaleBytes() int64 {
 func (x *SnapshotValidator) GetRationaleSequence() uint64 {
 	if x != nil {
 		return x.RationaleSequence
+	}
+	return 0
+}
+
+func (x *SnapshotValidator) GetMaxVersion() uint32 {
+	if x != nil {
+		return x.MaxVersion
 	}
 	return 0
 }
@@ -1860,7 +1869,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x11ordered_at_height\x18\x04 \x01(\x04R\x0forderedAtHeight\"x\n" +
 	"\x15SnapshotConfiguration\x129\n" +
 	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12$\n" +
-	"\x0evote_clocks_ms\x18\x02 \x03(\x03R\fvoteClocksMs\"\xe2\x04\n" +
+	"\x0evote_clocks_ms\x18\x02 \x03(\x03R\fvoteClocksMs\"\x83\x05\n" +
 	"\x11SnapshotValidator\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\ftimestamp_ms\x18\x02 \x01(\x03R\vtimestampMs\x128\n" +
@@ -1874,7 +1883,9 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x15rationale_usage_bytes\x18\n" +
 	" \x01(\x12R\x13rationaleUsageBytes\x12:\n" +
 	"\x19converted_rationale_bytes\x18\v \x01(\x03R\x17convertedRationaleBytes\x12-\n" +
-	"\x12rationale_sequence\x18\f \x01(\x04R\x11rationaleSequence\"\xb4\x01\n" +
+	"\x12rationale_sequence\x18\f \x01(\x04R\x11rationaleSequence\x12\x1f\n" +
+	"\vmax_version\x18\x1e \x01(\rR\n" +
+	"maxVersion\"\xb4\x01\n" +
 	"\x16SnapshotRationaleBlock\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1f\n" +
 	"\vlist_digest\x18\x02 \x01(\fR\n" +

@@ -31,7 +31,7 @@ func (r *Reader) FindInlineRationales(entry *pb.Entry, stripped []byte, endHeigh
 			return InlineRationales{}, err
 		}
 		for _, block := range blocks {
-			signedBallots, _ := ballot.DecodePayload(block.GetPayload()) // A malformed payload has no ballots.
+			signedBallots, _ := ballot.DecodePayload(block.GetHeader().GetVersion(), block.GetPayload()) // A malformed payload has no ballots.
 			for _, signed := range signedBallots {
 				if ballot.PeekValidator(signed) != voter ||
 					!bytes.Equal(ballot.StripCiphertexts(signed).GetBody(), stripped) {

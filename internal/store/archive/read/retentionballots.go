@@ -78,7 +78,7 @@ func (c *ballotChecker) examineBlock(r *Reader, height uint64) error {
 		return err
 	}
 	c.hasDeletedPosition[height], c.decodedCount = false, c.decodedCount+1
-	ballots, _ := ballot.DecodePayload(block.GetPayload()) // No certificate uses what is malformed.
+	ballots, _ := ballot.DecodePayload(block.GetHeader().GetVersion(), block.GetPayload()) // No certificate uses what is malformed.
 	for _, signed := range ballots {
 		body, _ := ballot.Decode(signed)
 		records, _ := c.reader.Read(body.GetStatements())

@@ -210,7 +210,7 @@ func (c *childrenRecovery) scanBlock(r *read.Reader, height uint64) error {
 		return err
 	}
 	log := r.Env.Log.FindEpoch(block.GetHeader().GetEpoch())
-	ballots, _ := ballot.DecodePayload(block.GetPayload()) // A malformed payload has no ballots.
+	ballots, _ := ballot.DecodePayload(block.GetHeader().GetVersion(), block.GetPayload()) // A malformed payload has no ballots.
 	for _, signed := range ballots {
 		if body, err := ballot.Decode(signed); err != nil || len(body.GetSegment()) == 0 {
 			continue
