@@ -16,7 +16,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
-	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/statesync"
 	"github.com/pilgrim-cloud/declog/internal/server/voting"
@@ -122,9 +121,8 @@ func (n *node) start() { n.startSession(&processMemory{}) }
 
 // processMemory is the only state that a validator keeps in memory from one epoch to the next.
 type processMemory struct {
-	watermark       replica.WatermarkMemory
-	droppedPanels   voting.DroppedPanels
-	droppedRequests ingress.DroppedRequests
+	watermark     replica.WatermarkMemory
+	droppedPanels voting.DroppedPanels
 }
 
 func (n *node) startSession(memory *processMemory) {
@@ -154,7 +152,7 @@ func (n *node) startSession(memory *processMemory) {
 	config := replica.Config{
 		Log: p.epoch, Self: p.self, EndEpoch: p.handleEpochProof, Signer: p, Store: store, Recovered: recovered, Scheduler: p,
 		Bucket: n.openBucket(), ArchiveOptions: n.getArchiveOptions(), Judge: p.newJudgeFunc(), Logger: n.logger, Fail: p.handleFailure,
-		SafetyFile: safetyFile, WatermarkMemory: &memory.watermark, DroppedPanels: &memory.droppedPanels, DroppedRequests: &memory.droppedRequests,
+		SafetyFile: safetyFile, WatermarkMemory: &memory.watermark, DroppedPanels: &memory.droppedPanels,
 		InlinesSmallCuts: n.seed%2 == 1, // With even seeds, the few texts of a simulation take the path of a high load.
 	}
 	if n.editConfig != nil {

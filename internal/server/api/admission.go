@@ -108,7 +108,9 @@ func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Reques
 		response.Header().Set(rpc.LogIDHeader, a.config.Log.ID.String())
 	}
 	if err := a.serveAdmitted(response, request); err != nil {
-		err = convertError(err)
+		if err = convertError(err); deferCall(request.Context(), err) {
+			return
+		}
 		a.config.reportRequest(request.URL.Path, err, 0)
 		_ = a.errorWriter.Write(response, request, err) // It fails only if the client is gone.
 	}

@@ -21,16 +21,13 @@ const (
 )
 
 // wrapListener limits the connections, coalesces their writes and counts their bytes.
-func (s *Server) wrapListener(listener net.Listener) net.Listener {
-	maxCount, warnings := cmp.Or(
-		s.config.MaxConnections,
-		defaultMaxConnections,
-	), rate.Sometimes{
-		Interval: evictionWarningInterval,
-	}
-	counting := countingListener{Listener: listener, sentBytes: &s.sentBytes}
+func (f *Frontend) wrapListener(listener net.Listener) net.Listener {
+	maxCount := cmp.Or(f.current.Load().config.MaxConnections, defaultMaxConnections)
+	warnings := rate.Sometimes{Interval: evictionWarningInterval}
+	counting := countingListener{Listener: listener, sentBytes: f.sentBytes}
 	return connlimit.NewListener(counting, maxCount, func(owner connlimit.Owner, connectionCount int) {
 		warnings.Do(func() {
+			s := f.current.Load()
 			s.config.Logger.Warn("the API is at its limit of connections, and closes one for each new one",
 				"limit", maxCount, "owner", s.describeOwner(owner), "owner_connections", connectionCount)
 		})

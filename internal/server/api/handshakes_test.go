@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,7 +36,7 @@ func (channelListener) Addr() net.Addr { return &net.TCPAddr{} }
 func TestSimultaneousHandshakesDoNotQueue(t *testing.T) {
 	fixture := newFixture(false)
 	synctest.Test(t, func(t *testing.T) {
-		server := api.NewServer(api.Config{Log: fixture.Log, Key: fixture.ValidatorKeys[0], Logger: slog.New(slog.DiscardHandler)})
+		server := api.NewFrontend(api.NewServer(api.Config{Log: fixture.Log, Key: fixture.ValidatorKeys[0], Logger: slog.New(slog.DiscardHandler)}), new(atomic.Uint64))
 		listener, served := make(channelListener), make(chan error)
 		go func() { served <- server.Serve(listener) }()
 		startedAt := time.Now()

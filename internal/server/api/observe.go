@@ -18,16 +18,15 @@ func (s *Server) GetStatus(ctx context.Context) (*pb.GetStatusResponse, error) {
 // CountSubmissions returns the number of admitted Submit calls that have not returned.
 func (s *Server) CountSubmissions() int64 { return s.service.submissionCount.Load() }
 
-// observeHandler reports the requests that passed admission.
+// observeHandler reports the requests that passed admission, unless the next epoch answers them.
 func observeHandler(config Config) connect.UnaryInterceptorFunc {
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
-		if config.ObserveRequest == nil {
-			return next
-		}
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			startedAt := time.Now()
 			response, err := next(ctx, request)
-			config.reportRequest(request.Spec().Procedure, err, time.Since(startedAt))
+			if !deferCall(ctx, err) {
+				config.reportRequest(request.Spec().Procedure, err, time.Since(startedAt))
+			}
 			return response, err
 		}
 	}

@@ -9,10 +9,7 @@ package api
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -20,7 +17,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/net/identity"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/escalations"
@@ -77,6 +73,8 @@ type Config struct {
 	EntryLease time.Duration
 	// GetBackend returns nil while storage is down, and outside the committee.
 	GetBackend func() *Backend
+	// HasEpochEnded, if not nil, reports that the validator has executed the last block of the epoch, or knows a later one.
+	HasEpochEnded func() bool
 	// CheckStorage, if not nil, returns the cause for which storage is down, or nil if that is unknown.
 	CheckStorage func() error
 	// GetUsage returns the counters that the replica does not know: CPU, network and memory.
@@ -105,17 +103,15 @@ type Config struct {
 	Logger         *slog.Logger
 }
 
-// Server is the client API of one validator.
+// Server is the client API of one validator in one epoch. A Frontend passes it the calls.
 type Server struct {
-	config     Config
-	service    *service
-	barrier    *readBarrier
-	httpServer *http.Server
-	cancel     context.CancelFunc
-	sentBytes  atomic.Uint64
+	config  Config
+	service *service
+	barrier *readBarrier
+	handler http.Handler
 }
 
-// NewServer returns a server that does not listen yet.
+// NewServer returns the Server of the epoch of config.Log.
 func NewServer(config Config) *Server {
 	barrier := &readBarrier{config: config}
 	options := connect.WithHandlerOptions(
@@ -130,52 +126,6 @@ func NewServer(config Config) *Server {
 	)
 	service := newService(config, barrier)
 	_, handler := declogv1connect.NewDecisionServiceHandler(service, options)
-	ctx, cancel := context.WithCancel(context.Background())
-	http2Config := rpc.NewHTTP2Config()
-	http2Config.SendPingTimeout = clientSilenceTimeout
-	return &Server{config: config, service: service, barrier: barrier, cancel: cancel, httpServer: &http.Server{
-		Handler:           newAdmission(config, barrier, handler, connect.NewErrorWriter(options)),
-		HTTP2:             http2Config,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnState:         handleConnectionState,
-		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       transferTimeout,
-		WriteTimeout:      maxRequestTime + transferTimeout,
-		IdleTimeout:       5 * time.Minute,
-		MaxHeaderBytes:    16 << 10,
-		// Unregistered clients can cause handshake errors at will, so they stay out of the default log level.
-		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
-	}}
+	admitting := newAdmission(config, barrier, handler, connect.NewErrorWriter(options))
+	return &Server{config: config, service: service, barrier: barrier, handler: admitting}
 }
-
-// Serve adds TLS to listener and handles requests. It returns nil after Shutdown.
-func (s *Server) Serve(listener net.Listener) error {
-	tlsConfig, err := identity.NewServerConfig(s.config.Key, func(publicKey []byte) error {
-		// A TLS alert cannot say "retry", so after a failed barrier the handshake completes and admission answers.
-		if isKeyRefused(s.config, publicKey) && s.barrier.waitUntilCurrent(context.Background()) == nil && isKeyRefused(s.config, publicKey) {
-			return fmt.Errorf("key %x is not the key of a registered client", publicKey)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	s.httpServer.TLSConfig = tlsConfig
-	err = s.httpServer.ServeTLS(s.wrapListener(listener), "", "")
-	if errors.Is(err, http.ErrServerClosed) {
-		return nil
-	}
-	return err
-}
-
-// Shutdown interrupts waiting requests, so that their clients fail over, and closes all connections by the end of ctx.
-func (s *Server) Shutdown(ctx context.Context) error {
-	s.cancel()
-	if s.httpServer.Shutdown(ctx) != nil {
-		return s.httpServer.Close()
-	}
-	return nil
-}
-
-// GetSentBytes returns the bytes written to clients, including TLS framing.
-func (s *Server) GetSentBytes() uint64 { return s.sentBytes.Load() }

@@ -86,7 +86,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 }
 
 // awaitDecision submits on the loop, reports the storage to the client, and returns the index of the decision.
-// With detach, it returns nil after the storage instead.
+// With detach, it returns nil after the storage instead, unless the end of the epoch may drop the proposal.
 func awaitDecision(ctx context.Context, backend *Backend, submission *ingress.Submission, detach bool) (*uint64, error) {
 	type result struct {
 		index uint64
@@ -94,10 +94,10 @@ func awaitDecision(ctx context.Context, backend *Backend, submission *ingress.Su
 	}
 	stored, results := make(chan struct{}), make(chan result, 1)
 	waiter := ingress.Waiter{OnDone: func(index uint64, err error) { results <- result{index, err} }}
+	var mayBeDropped bool
 	waiter.OnStored = func() {
-		if !detach || !backend.Replica.MayDropProposal(submission.ProposalID) { // Otherwise the call waits for the decision.
-			close(stored)
-		}
+		mayBeDropped = backend.Replica.MayDropProposal(submission.ProposalID)
+		close(stored)
 	}
 	var cancel func() // Used on the loop only.
 	backend.Post(func() {
@@ -111,8 +111,10 @@ func awaitDecision(ctx context.Context, backend *Backend, submission *ingress.Su
 			return nil, errStopped
 		case <-ctx.Done():
 		case <-awaited:
-			if !detach {
+			if reportStorage(ctx, mayBeDropped); !detach {
 				getCaller(ctx).sendProgress(rpc.ProgressStored)
+			}
+			if !detach || mayBeDropped {
 				continue
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -281,19 +282,20 @@ func TestProductionValidatorWithoutStorage(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
 	fixture, listener := newFixture(false), require.Value(net.Listen("tcp", "127.0.0.1:0"))
-	server := api.NewServer(api.Config{
+	var sentBytes atomic.Uint64
+	server := api.NewFrontend(api.NewServer(api.Config{
 		Log: fixture.Log, Name: "validator-0", Key: fixture.ValidatorKeys[0], Logger: slog.New(slog.DiscardHandler),
 		GetBackend: func() *api.Backend { return nil },
 		GetUsage:   func() *pb.ResourceUsage { return &pb.ResourceUsage{} },
 		SetFaults:  func(*pb.Faults) error { t.Error("SetFaults was called outside a simulation"); return nil },
-	})
+	}), &sentBytes)
 	served := make(chan error)
 	go func() { served <- server.Serve(listener) }()
 
 	service := connectWithoutRetries(t, genesistest.ClientName, listener.Addr().String())
 	requireUnavailable(t, t.Context(), service)
 	requireCode(t, "SetFaults", getError(service.SetFaults(t.Context(), &pb.SetFaultsRequest{})), connect.CodePermissionDenied)
-	if shutdownErr, serveErr := server.Shutdown(t.Context()), <-served; shutdownErr != nil || serveErr != nil || server.GetSentBytes() == 0 {
-		t.Errorf("Shutdown returned %v and Serve %v after %d sent bytes", shutdownErr, serveErr, server.GetSentBytes())
+	if shutdownErr, serveErr := server.Shutdown(t.Context()), <-served; shutdownErr != nil || serveErr != nil || sentBytes.Load() == 0 {
+		t.Errorf("Shutdown returned %v and Serve %v after %d sent bytes", shutdownErr, serveErr, sentBytes.Load())
 	}
 }

@@ -57,8 +57,6 @@ type Config struct {
 	BlockSpace  *load.BlockSpaceQuota
 	Panels      PanelChooser
 	Voter       Voter
-	// DroppedRequests, if not nil, is shared with the ingresses of the process's other epochs.
-	DroppedRequests *DroppedRequests
 	// GetUnusablePeers returns the peers that do not answer probes.
 	GetUnusablePeers func() validatorset.Set
 	// GetRoundTrip, if not nil, returns the network's round-trip time to a peer, or 0.

@@ -48,7 +48,6 @@ type Ingress struct {
 	reversal       atomic.Pointer[timeReversal]
 	oldEntries     atomic.Pointer[ledger.OldEntries]
 
-	resubmitter   resubmitter
 	monitor       *loadMonitor
 	pinnedSizes   *load.PinnedSizes
 	capacityError atomic.Pointer[error]
@@ -101,8 +100,7 @@ func (in *Ingress) submit(submission *Submission, waiter Waiter) (cancel func())
 	if submission.refusal != nil && submission.decidedIndex == nil {
 		return in.confirmRefusal(submission, waiter)
 	}
-	admitted, evidence := in.admissions[submission.keyID], submission.evidence
-	submission.evidence = nil
+	admitted := in.admissions[submission.keyID]
 	if admitted != nil {
 		submission.Permit.Release()
 	}
@@ -110,7 +108,6 @@ func (in *Ingress) submit(submission *Submission, waiter Waiter) (cancel func())
 	case admitted == nil:
 		admitted = &admission{Submission: submission, waiters: []*Waiter{&waiter}, startedAt: in.config.GetElapsed()}
 		in.admit(admitted)
-		in.retainRequest(admitted, evidence, submission.salt)
 	case admitted.ProposalID != submission.ProposalID:
 		waiter.OnDone(0, fmt.Errorf("%w, which is pending", ErrKeyConflict))
 	default:
@@ -268,7 +265,6 @@ func (in *Ingress) HandleFinalized(batch *ledger.Batch, result *ledger.Result) {
 		}
 	}
 	in.UpdateCapacity()
-	in.updateResubmissions()
 }
 
 // Reconcile abandons attempts that could not be ordered while peers still hold their evidence.

@@ -37,9 +37,6 @@ type Submission struct {
 	domain *genesis.Domain
 	// evaluationBytes is the argument of load.Permit.FinishPreparation.
 	evaluationBytes int64
-	// evidence is that of the request, until Submit.
-	evidence *pb.Evidence
-	salt     []byte
 }
 
 // recordCostBytes is the size of plain evidence that costs validators as much CPU time as one unit of EstimateRecordCount.
@@ -65,8 +62,7 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	submission := &Submission{ProposalID: signing.HashProposal(proposal), keyID: signing.HashIdempotencyKey(proposal), evidence: request.GetEvidence()}
-	submission.salt = request.GetSalt()
+	submission := &Submission{ProposalID: signing.HashProposal(proposal), keyID: signing.HashIdempotencyKey(proposal)}
 	if err := evidence.CheckSalt(signed, request.GetSalt()); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}

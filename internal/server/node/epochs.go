@@ -110,8 +110,14 @@ func (n *node) handleEpochDelivery(next *genesis.Log, hasSenderDeparted bool) {
 	}
 }
 
+func (n *node) hasEpochEnded() bool {
+	backend := n.backend.Load()
+	return n.knowsLaterEpoch.Load() || backend != nil && backend.Replica.HasEpochEnded()
+}
+
 func (n *node) offerEpoch(next *genesis.Log) {
 	if next.GetEpoch() > n.log.GetEpoch() {
+		n.knowsLaterEpoch.Store(true)
 		select {
 		case n.nextEpochs <- next:
 		default:

@@ -37,7 +37,7 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// shutdownTimeout is short because it delays each membership change. Clients retry an abandoned request.
+// shutdownTimeout is short because it delays a restart and the rotation of a key. Clients retry an abandoned request.
 const shutdownTimeout = 100 * time.Millisecond
 
 // closeTimeout ends a process whose disk hangs. Every acknowledged write is already durable.
@@ -71,6 +71,8 @@ type node struct {
 	// agentCalls outlives the epoch.
 	agentCalls *agentCalls
 	server     *api.Server
+	// apiPort outlives the epoch.
+	apiPort *apiPort
 	// observers has nil fields while monitoring is off.
 	observers   monitoring.Observers
 	results     health.ResultTracker
@@ -80,7 +82,8 @@ type node struct {
 	// maxBundleBytes is that of the running session.
 	maxBundleBytes atomic.Int64
 	// nextEpochs receives a later epoch from the replica or from a peer.
-	nextEpochs chan *genesis.Log
+	nextEpochs      chan *genesis.Log
+	knowsLaterEpoch atomic.Bool
 	// watermarkMemory and watermarkQueue, which runs all operations on watermark_directory, outlive the epoch.
 	watermarkMemory *replica.WatermarkMemory
 	watermarkQueue  *diskQueue
@@ -90,8 +93,9 @@ type node struct {
 	earlierSessions sessionHistory
 
 	// backend is nil while storage is down.
-	backend       atomic.Pointer[api.Backend]
-	peerSentBytes atomic.Uint64
+	backend atomic.Pointer[api.Backend]
+	// sentBytes counts what the process has sent to peers and clients.
+	sentBytes *atomic.Uint64
 	// peerVersions is that of the latest session, or nil.
 	peerVersions atomic.Pointer[transport.VersionMonitor]
 }
@@ -121,12 +125,14 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 	var earlierSessions sessionHistory
 	recoveries, forks := health.NewRecoveryTracker(), loadForkRecord(config, fileSystem, logger)
 	defer forks.writes.Wait()
+	port, sentBytes := &apiPort{}, new(atomic.Uint64)
+	defer port.close()
 	for err == nil && ctx.Err() == nil {
 		var n *node
 		if n, err = newNode(config, log, fileSystem, monitor, logger); err == nil {
 			n.watermarkMemory, n.watermarkQueue, n.probeBaseline = watermarkMemory, watermarkQueue, probeBaseline
 			n.abandonedArchiveWrites, n.earlierSessions, n.recoveries = abandonedArchiveWrites, earlierSessions, recoveries
-			n.agentCalls, n.forks = agentCalls, forks
+			n.agentCalls, n.forks, n.apiPort, n.sentBytes = agentCalls, forks, port, sentBytes
 			// SetSource shares n with the monitor's goroutines, so it follows all assignments.
 			if monitor != nil {
 				monitor.SetSource(n.takeSample)
@@ -153,8 +159,7 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 			n.logger.Warn("the node cannot join until its object store can be opened", "error", err)
 		}
 	}
-	apiListener, err := net.Listen("tcp", n.config.APIListen)
-	if err != nil {
+	if err := n.apiPort.serveEpoch(n.config.APIListen, n.key, n.server, n.sentBytes); err != nil {
 		return nil, fmt.Errorf("api_listen: %w", err)
 	}
 	n.logger.Info("starting", "version", version.Get(), "log_id", n.log.ID.String(), "epoch", n.log.GetEpoch(), "role", n.describeRole(),
@@ -164,7 +169,7 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	group, serveCtx := errgroup.WithContext(serveCtx)
-	group.Go(func() error { return serveHTTP(serveCtx, n.server, apiListener) })
+	group.Go(func() error { return n.apiPort.waitForFailure(serveCtx) })
 	group.Go(func() error { return n.runShadowJudge(serveCtx) })
 	if !n.config.IsReadOnly {
 		group.Go(func() error {
@@ -204,6 +209,7 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 	next := n.waitForNextEpoch(waitCtx)
 	if ctx.Err() != nil {
 		n.drain(serveCtx)
+		n.apiPort.close() // The clients fail over while the store closes.
 	}
 	stopServing()
 	stopped := make(chan error, 1)
@@ -221,6 +227,7 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 		return nil, err
 	}
 	n := &node{config: config, fileSystem: fileSystem, log: log, nextEpochs: make(chan *genesis.Log, 1)}
+	n.sentBytes = new(atomic.Uint64)
 	record, err := n.selectKey()
 	if err != nil {
 		return nil, err
@@ -268,7 +275,7 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 		GetBackend:  n.backend.Load, CheckStorage: n.checkWatermarkDisk, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
 		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, Escalations: n.escalations,
 		JudgeUsage: n.judgeUsage, Shadow: n.shadow, GetSecondHistory: func() string { return n.forks.getDescription() },
-		DescribeVersionMismatch: n.describeVersionMismatch,
+		DescribeVersionMismatch: n.describeVersionMismatch, HasEpochEnded: n.hasEpochEnded,
 		HasRecovered: func(now time.Time, lineage string) bool {
 			return n.recoveries.HasRecovered(now, lineage, n.listDomains())
 		},

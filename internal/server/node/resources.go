@@ -18,7 +18,7 @@ func (n *node) getUsage() *pb.ResourceUsage {
 	return &pb.ResourceUsage{
 		GcCpuSeconds:     collectorTime[0].Value.Float64(),
 		CpuSeconds:       time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
-		NetworkSentBytes: n.peerSentBytes.Load() + n.server.GetSentBytes(),
+		NetworkSentBytes: n.sentBytes.Load(),
 		PeerTraffic:      transport.ListTraffic(),
 		MaxRssBytes:      getMaxRSSBytes(),
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/api"
-	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/statesync"
 	"github.com/pilgrim-cloud/declog/internal/server/voting"
@@ -33,8 +32,7 @@ type sessionHistory struct {
 	// bucket has the loaded credentials, whose source may be unavailable later.
 	bucket archive.Bucket
 	// The remaining fields belong to the loop of the current session.
-	droppedPanels   voting.DroppedPanels
-	droppedRequests ingress.DroppedRequests
+	droppedPanels voting.DroppedPanels
 }
 
 // superviseSessions runs one session after another until ctx ends. A session is one opening of the store with
@@ -127,8 +125,8 @@ func (n *node) runSession(ctx context.Context) error {
 			loop.Stop()
 			endSession(err)
 		},
-		DroppedPanels: &n.earlierSessions.droppedPanels, DroppedRequests: &n.earlierSessions.droppedRequests,
-		EndEpoch: n.handleEpochProof, ReportFork: n.forks.addProof, ForkCertificate: n.forks.certificate.Load(), ObserveEntries: n.observeEntries,
+		DroppedPanels: &n.earlierSessions.droppedPanels,
+		EndEpoch:      n.handleEpochProof, ReportFork: n.forks.addProof, ForkCertificate: n.forks.certificate.Load(), ObserveEntries: n.observeEntries,
 	}
 	listener, err := net.Listen("tcp", n.config.PeerListen)
 	if err != nil {
@@ -180,7 +178,7 @@ func (n *node) createTransport(loop *runloop.Loop, inspect transport.MessageInsp
 	}
 	return transport.New(transport.Config{
 		Scope: n.log.Committee.Scope, Peers: n.peers, Self: n.self, Key: n.key, EpochServer: receiver,
-		MaxBundleBytes: int(n.log.Parameters.GetMaxBundleBytes()), Loop: loop, SentBytes: &n.peerSentBytes, Logger: n.logger,
+		MaxBundleBytes: int(n.log.Parameters.GetMaxBundleBytes()), Loop: loop, SentBytes: n.sentBytes, Logger: n.logger,
 		MaxUnfinishedBytes: n.memoryBudgetBytes / 8, SpoolDirectory: n.config.DataDirectory,
 		InspectMessage: inspect,
 	})

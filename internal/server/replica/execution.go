@@ -36,6 +36,7 @@ func (r *Replica) executeBlock(id signing.Digest, block *pb.Block) *pb.Checkpoin
 	r.mempool.PrepareBlock(block.GetHeader())
 	executed := r.executor.Speculate(id, block)
 	r.mempool.HandleExecuted(block.GetHeader(), executed.Batch)
+	r.hasExecutedLastBlock.Store(r.speculative.GetNextMembership() != nil)
 	r.renewReadLease()
 	if old := r.speculative.GetOldEntries(); r.oldEntries == nil || *r.oldEntries != old {
 		r.oldEntries = new(old)

@@ -5,6 +5,7 @@ package replica
 import (
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -67,10 +68,9 @@ type Config struct {
 	IdleProbeInterval time.Duration
 	// ListJudgeFaults, if not nil, returns the faults of the endpoints of a judge version.
 	ListJudgeFaults func(judgeVersion string) (faults []error, hasWorkingEndpoint bool)
-	// ProbeBaseline, DroppedPanels and DroppedRequests, if not nil, are shared with the replicas of the process's other epochs.
-	ProbeBaseline   *probe.Baseline
-	DroppedPanels   *voting.DroppedPanels
-	DroppedRequests *ingress.DroppedRequests
+	// ProbeBaseline and DroppedPanels, if not nil, are shared with the replicas of the process's other epochs.
+	ProbeBaseline *probe.Baseline
+	DroppedPanels *voting.DroppedPanels
 	// HasSingleCore reports that jobs and sends cannot run in parallel with the loop.
 	HasSingleCore bool
 	// GetLostShare, if not nil, returns the share of the last seconds in which the host has not run the process.
@@ -175,6 +175,8 @@ type Replica struct {
 	heldCertificate *pb.QuorumCertificate
 	// haltCause is set by halt.
 	haltCause error
+	// hasExecutedLastBlock is the result of HasEpochEnded.
+	hasExecutedLastBlock atomic.Bool
 	// isDraining is set by Drain.
 	isDraining bool
 }

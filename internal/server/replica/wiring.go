@@ -98,7 +98,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 		Archive: r.archive, Outbox: r.outbox, Panels: r.panels, Voter: r.voter, IsRestart: r.config.Recovered.Safety != nil, CheckReadiness: r.checkReadiness,
 		GetUnusablePeers: r.prober.getReport, GetRoundTrip: r.config.GetRoundTrip, BlockSpace: load.NewBlockSpaceQuota(),
 		MemoryBytes: r.config.MemoryBytes, CoreCount: r.config.CoreCount,
-		DroppedRequests: r.config.DroppedRequests, CheckSingleHistory: r.checkSingleHistory,
+		CheckSingleHistory: r.checkSingleHistory,
 	}
 	r.ingress, r.actions, r.claims = ingress.New(ingressConfig), ingress.NewActionSubmitter(ingressConfig), ingress.NewClaimSubmitter(ingressConfig)
 	*content = ballotContent{
