@@ -67,7 +67,7 @@ func NewFrontend(server *Server, sentBytes *atomic.Uint64) *Frontend {
 func (f *Frontend) SetServer(server *Server) {
 	next := &epochServer{Server: server}
 	next.startExit = sync.OnceValue(func() *epochTransition {
-		return startTransition(f.ctx, func() *Server {
+		return startTransition(f.ctx, server.config.Logger, func() *Server {
 			if current := f.current.Load(); current != next {
 				return current.Server
 			}

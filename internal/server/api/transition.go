@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -42,10 +43,14 @@ type waitingSubmission struct {
 }
 
 // startTransition takes a function that returns nil until there is a Server of a later epoch.
-func startTransition(ctx context.Context, findSuccessor func() *Server) *epochTransition {
+func startTransition(ctx context.Context, logger *slog.Logger, findSuccessor func() *Server) *epochTransition {
 	t := &epochTransition{over: make(chan struct{})}
 	go func() {
-		defer t.finishTransition()
+		getElapsed := clock.StartStopwatch()
+		defer func() {
+			logger.Info("resuming the calls that waited for the next epoch", "submissions", t.finishTransition(),
+				"duration_ms", getElapsed().Milliseconds())
+		}()
 		ctx, cancel := context.WithTimeout(ctx, transitionTimeout)
 		defer cancel()
 		pollUntil(ctx, func() bool { return findSuccessor() != nil && !findSuccessor().isStarting() })
@@ -80,12 +85,14 @@ func (s *Server) awaitsBallots(ctx context.Context) bool {
 	return awaits
 }
 
-func (t *epochTransition) finishTransition() {
+func (t *epochTransition) finishTransition() (waitingCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	close(t.over)
 	slices.SortFunc(t.waiting, func(a, b waitingSubmission) int { return a.arrivedAt.Compare(b.arrivedAt) })
+	waitingCount = len(t.waiting)
 	t.startSubmissions()
+	return waitingCount
 }
 
 func (t *epochTransition) isOver() bool {
