@@ -23,8 +23,9 @@ const (
 type cooldown struct {
 	exact digestWindow
 	// summaries holds the fingerprints, oldest bucket first. Each bucket is sorted and immutable.
-	summaries  []*bucket
-	citedItems citedItemTable
+	summaries   []*bucket
+	citedItems  citedItemTable
+	interrupted interruptedDraws
 }
 
 func (c *cooldown) isExpired(b *bucket, nowMs int64) bool {
@@ -39,7 +40,7 @@ func getFingerprintBytes(summary *bucket) int {
 }
 
 func (c *cooldown) getCount(changeID signing.Digest) uint32 {
-	count := c.exact.getCount(changeID)
+	count := c.exact.getCount(changeID) + c.interrupted.countsByChange[changeID]
 	for _, summary := range c.summaries {
 		size := getFingerprintBytes(summary)
 		compareFingerprint := func(index int) int { return bytes.Compare(summary.data[index*size:][:size], changeID[:size]) }

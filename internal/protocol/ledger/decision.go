@@ -160,6 +160,7 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged boo
 	result = l.applyRestrictions(p, l.applyAttemptLimit(p, result))
 	isPenalized := p.isCanary && p.needsVotes() || result.Outcome != pb.Outcome_OUTCOME_COMMITTED && l.hasUsedDraw(p) ||
 		p.isAborted() && l.hasUsedInterruptedDraw(p) || l.hasUsedIncompleteDraw(p, result.Reason)
+	l.settleInterruptedDraw(p, result.Outcome == pb.Outcome_OUTCOME_COMMITTED, isPenalized)
 	p.votes.discardDeferred()
 	logged := l.markOmission(p, result)
 	l.appendDecision(p, logged)

@@ -31,7 +31,7 @@ func (l *Ledger) IsDraining() bool {
 	return l.successor != nil || l.drain != nil && !l.allowsResubmission(0, 1) && !l.isDrainPostponed()
 }
 
-// allowsResubmission reports whether a change with these counts would take votes again on all its undecided proposals, after each has used an attempt.
+// allowsResubmission reports whether a change with these counts would take votes again on all its undecided proposals, while each holds an interrupted draw.
 func (l *Ledger) allowsResubmission(cooldownCount, undecidedCount uint32) bool {
 	return cooldownCount+2*undecidedCount <= l.getResubmissionLimit()
 }
@@ -47,7 +47,7 @@ func (l *Ledger) getResubmissionLimit() uint32 {
 	return limit
 }
 
-// isLeftToNextEpoch reports whether the end of the epoch drops the proposal instead of waiting for it. Its client then submits it
+// isLeftToNextEpoch reports whether the end of the epoch drops the proposal instead of waiting for it. Its ingress then submits it
 // again, and the continuing validators resume their judge calls. See journal/decisions/epoch-changes.md.
 func (l *Ledger) isLeftToNextEpoch(p *proposal) bool {
 	return !p.isCanary && !p.isObservation() && l.isProvisional(p) && l.allowsResubmission(l.cooldown.getCount(p.changeID), l.drawsByChange[p.changeID])
@@ -194,12 +194,16 @@ func (l *Ledger) closeProposals() {
 	}
 	for _, p := range l.listProposals() {
 		p.abortReason = pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED // It also exempts a dropped proposal from its client's variant limit.
-		if p.available == nil || isDropped[p] {
-			l.result.DroppedPanels[p.keyID] = p.panel.GetNumber()
-			l.removeProposal(p, l.hasUsedInterruptedDraw(p))
+		if p.available != nil && !isDropped[p] {
+			l.evaluateProposal(p)
 			continue
 		}
-		l.evaluateProposal(p)
+		l.result.DroppedPanels[p.keyID] = p.panel.GetNumber()
+		if p.needsVotes() && !p.isCanary && !p.isObservation() {
+			l.interruptDraw(p)
+		} else {
+			l.removeProposal(p, l.hasUsedInterruptedDraw(p))
+		}
 	}
 }
 

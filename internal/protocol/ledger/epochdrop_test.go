@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // orderParameters orders a change that waits for an earlier proposal, and returns a function that decides that proposal.
@@ -47,13 +50,72 @@ func TestEpochRefusesAProposalWhoseRetryWouldExceedTheNewAttemptLimit(t *testing
 	requireEqual(t, "next epoch", h.ledger.GetNextMembership().GetEpoch(), 2)
 }
 
-func TestRepeatedEpochChangesLeaveAProposalItsLastAttempt(t *testing.T) {
-	h := newHarness(t, editParameters(func(parameters *pb.Parameters) { parameters.MaxAttemptsPerChange = 3 }))
-	for number := range int64(2) {
-		decideEarlier := h.orderParameters(&pb.Parameters{CooldownMs: dayMs - number})
-		h.startVoting("pending", "a")
-		h.enterNextEpoch(decideEarlier())
+// dropProposal ends the epoch while the proposal awaits its votes, and returns the ID of its change.
+func (h *harness) dropProposal(key, resource string) signing.Digest {
+	decideEarlier := h.orderParameters(&pb.Parameters{CooldownMs: dayMs - int64(h.height)})
+	changeID := h.requirePending(h.startVoting(key, resource)).GetDraw().ChangeID
+	h.enterNextEpoch(decideEarlier())
+	return changeID
+}
+
+func TestProposalThatAnEpochDropsKeepsItsAttempts(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		vote          *pb.Vote
+		outcome       pb.Outcome
+		expectedCount uint32
+	}{
+		{newEndorsement(""), committed, 0},
+		{newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN), escalated, 1},
+	} {
+		h := newHarness(t)
+		var changeID signing.Digest
+		for range h.Log.Parameters.GetMaxAttemptsPerChange() + 1 {
+			changeID = h.dropProposal("pending", "a")
+			requireEqual(t, "count of the undecided proposal", h.ledger.cooldown.getCount(changeID), 1)
+		}
+		retry := h.startVoting("pending", "a")
+		proposalID := h.requirePending(retry).ProposalID
+		requireEqual(t, "MayResumeDraw of the retry", h.ledger.MayResumeDraw(proposalID), true)
+		h.queueVote(everyone, retry, test.vote)
+		requireEqual(t, "outcome", h.executeBlock(0).Entries[0].Entry.GetDecision().GetOutcome(), test.outcome)
+		requireEqual(t, "count after the decision", h.ledger.cooldown.getCount(changeID), test.expectedCount)
+		requireEqual(t, "MayResumeDraw after the decision", h.ledger.MayResumeDraw(proposalID), false)
 	}
+}
+
+func TestDroppedProposalWithoutARetryUsesAnAttempt(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	changeID := h.dropProposal("pending", "a")
+	h.runFor(resumptionTimeoutMs + 2*resumptionCheckMs)
+	requireEqual(t, "interrupted draws", len(h.ledger.cooldown.interrupted.byProposal), 0)
+	h.queueVote(everyone, h.startVoting("pending", "a"), newEndorsement(""))
+	h.requireDecision(h.executeBlock(0), committed, 0)
+	requireEqual(t, "count after the late retry", h.ledger.cooldown.getCount(changeID), 1)
+}
+
+func TestRetryThatFailsBeforeOtherJudgesIsASecondAttempt(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	earlier := h.startVoting("earlier", "earlier")
+	member := h.NewMember(len(h.Validators), genesistest.DeriveKey(fmt.Sprint("validator-", len(h.Validators))))
+	change := require.Value(governance.EditMembership(h.Log, []*pb.Member{member}, []string{"validator-0"}))
+	signed := h.draftChange(genesistest.ListMembershipOperations(h.Log, change)...)
+	require.ErrorIs(t, h.rejectAction(signed), ErrEpochEnding)
+	changeID := h.requirePending(h.startVoting("pending", "a")).GetDraw().ChangeID
+	h.queueVote(everyone, earlier, newEndorsement(""))
+	h.enterNextEpoch(h.executeBlock(0))
+	h.queueVote(everyone, h.startVoting("pending", "a"), newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
+	requireEqual(t, "outcome", h.executeBlock(0).Entries[0].Entry.GetDecision().GetOutcome(), escalated)
+	requireEqual(t, "count after the decision", h.ledger.cooldown.getCount(changeID), 2)
+}
+
+func TestEpochChangeLeavesAProposalItsLastAttempt(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, editParameters(func(parameters *pb.Parameters) { parameters.MaxAttemptsPerChange = 3 }))
+	h.dropProposal("first", "a")
+	h.dropProposal("second", "a")
 	decideEarlier := h.orderParameters(&pb.Parameters{CooldownMs: dayMs})
 	h.requireIgnored(1, h.newAttempt(newProposal("pending", "a"), 60_000), ErrEpochEnding)
 	h.enterNextEpoch(decideEarlier())

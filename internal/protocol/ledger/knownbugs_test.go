@@ -10,18 +10,6 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-func TestProposalThatAnEpochDropsKeepsItsAttempts(t *testing.T) {
-	h := newHarness(t)
-	decideEarlier := h.orderParameters(&pb.Parameters{CooldownMs: dayMs})
-	changeID := h.requirePending(h.startVoting("pending", "a")).GetDraw().ChangeID
-	h.enterNextEpoch(decideEarlier())
-	var violation error
-	if count := h.ledger.cooldown.getCount(changeID); count > 0 {
-		violation = fmt.Errorf("the dropped proposal has used %d attempts without a dissent", count)
-	}
-	knownbug.ExpectFailure(t, "L30", violation, "has used 1 attempts")
-}
-
 func TestStoredBudgetBelowOneMemberCommitsWithoutOneValidator(t *testing.T) {
 	fixture := editLineages(newFixture(validatorCount), func(lineage *pb.LineageProfile) { lineage.RejectionBudget = 0 })
 	h := startInVersion(t, fixture, signing.ProtocolVersion)

@@ -248,6 +248,7 @@ func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	l.anticipateExclusions(l.steadyMs - previousSteadyMs)
 	l.evaluateChanged()
 	l.lastDecisionCount = len(result.Entries)
+	l.expireInterruptedDraws(previousSteadyMs)
 	l.advanceDrain()
 	l.closeRationales()
 	l.applyClaims(batch)

@@ -105,6 +105,9 @@ func (l *Ledger) restoreState(state *pb.SnapshotState, buckets []bucket, previou
 	if err := errors.Join(l.restoreBuckets(state, buckets), l.restoreMonitors(state.GetDriftMonitors()), l.restoreOutages(state.GetOutage())); err != nil {
 		return err
 	}
+	if err := l.cooldown.interrupted.restoreDraws(state.GetInterruptedDraws()); err != nil {
+		return err
+	}
 	if err := l.restoreRationaleBlocks(state.GetRationaleBlocks()); err != nil {
 		return err
 	}

@@ -196,6 +196,7 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 		}
 		state.Configurations = append(state.Configurations, message)
 	}
+	state.InterruptedDraws = l.cooldown.interrupted.buildState()
 	state.Archive, state.RationaleBlocks = l.buildArchiveState(), l.buildRationaleBlocks()
 	state.Authorizations, state.RedactedItems, state.RedactedBundles = l.authorizations.AuthorizationState, l.redactedItems, l.redactedBundles
 	for _, validator := range l.validators {

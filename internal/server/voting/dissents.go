@@ -3,13 +3,15 @@ package voting
 import (
 	"bytes"
 
+	"github.com/pilgrim-cloud/declog/judge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // A leader can read a ballot and withhold it. If the validator then restarted and called its judge again, a rejection or
 // an abstention could become an endorsement within one counted attempt. So each such vote is durable before it is sent,
-// and stays so until a finalized block has it. A lost endorsement needs no record: a second call cannot improve on it.
+// and stays so until a finalized block has it, or for as long as another epoch may resume the vote.
+// A lost endorsement needs no record: a second call cannot improve on it.
 // An error that the judge attributes to the case is stored too. The ledger takes it as no answer, so it stays until the proposal ends or the ledger counts a repetition.
 
 // storeDissent shares the fsync that precedes every ballot. It needs its own only while no ballot can be sent, as without a quorum.
@@ -28,12 +30,36 @@ func (v *Voter) storeDissent(t *task, vote *pb.Vote) {
 
 // repeatDissent reports whether a stored dissent determines the task's vote, and casts it.
 func (v *Voter) repeatDissent(t *task) bool {
-	dissent := v.config.Store.FindDissent(t.proposalID)
-	if dissent.GetVote() == nil || !t.hasJudgeAndPolicy(dissent.GetJudgeVersion(), dissent.GetPolicyDigest()) {
+	dissent := v.findDissent(t)
+	if dissent == nil || v.needsResumedCall(dissent) {
 		return false
 	}
 	v.repeatVote(t, dissent.GetVote(), "")
 	return true
+}
+
+func (v *Voter) findDissent(t *task) *pb.Dissent {
+	dissent := v.config.Store.FindDissent(t.proposalID)
+	if dissent.GetVote() == nil || !t.hasJudgeAndPolicy(dissent.GetJudgeVersion(), dissent.GetPolicyDigest()) {
+		return nil
+	}
+	return dissent
+}
+
+// needsResumedCall reports whether the dissent is a verdict from an earlier epoch. Only the call has its rationale.
+func (v *Voter) needsResumedCall(dissent *pb.Dissent) bool {
+	return dissent.GetHeight() < v.config.Log.Committee.Origin.GetHeight() &&
+		!judge.IsFailureReason(dissent.GetVote().GetAbstentionReason())
+}
+
+// keepDissent returns judgment unless it has another verdict than the task's dissent in an earlier epoch.
+// The process has then lost the first call.
+func (v *Voter) keepDissent(t *task, judgment judge.Judgment) judge.Judgment {
+	if dissent := v.findDissent(t); dissent != nil && v.needsResumedCall(dissent) &&
+		dissent.GetVote().GetVerdict() != judgment.Vote.GetVerdict() {
+		return judge.Judgment{Vote: dissent.GetVote()}
+	}
+	return judgment
 }
 
 // revokeDissent appends a record without a vote, because a deletion is not durable.
@@ -50,7 +76,8 @@ func (t *task) hasJudgeAndPolicy(judgeVersion string, policyDigest []byte) bool 
 // A restarted validator executes earlier blocks again, which may precede the admission of a dissent's proposal.
 func (v *Voter) pruneDissents() {
 	v.config.Store.DeleteDissents(func(dissent *pb.Dissent) bool {
-		return v.config.Finalized.GetHeight() > dissent.GetHeight() &&
-			!v.config.Speculative.LacksAnswerOf(signing.Digest(dissent.GetProposalId()), signing.Digest(dissent.GetKeyId()), v.config.Self)
+		proposalID := signing.Digest(dissent.GetProposalId())
+		return v.config.Finalized.GetHeight() > dissent.GetHeight() && !v.config.Speculative.MayResumeDraw(proposalID) &&
+			!v.config.Speculative.LacksAnswerOf(proposalID, signing.Digest(dissent.GetKeyId()), v.config.Self)
 	})
 }

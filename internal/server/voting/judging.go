@@ -137,7 +137,9 @@ func (v *Voter) callJudge(t *task) {
 				v.resumeSuccessor(t)
 			})
 		} else if isCanceled := t.isRemoved && v.findOwnCall(t) == nil; !isCanceled {
-			v.config.ObserveJudgment(judgment, err)
+			if v.config.ObserveJudgment(judgment, err); err == nil {
+				judgment = v.keepDissent(t, judgment)
+			}
 			v.acceptResult(t, callResult{judgment: judgment, err: err, isCaseError: v.isCaseError(t, judgment.Vote.GetAbstentionReason(), err)})
 		}
 	})

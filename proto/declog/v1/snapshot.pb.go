@@ -142,6 +142,8 @@ type SnapshotState struct {
 	RationaleBuckets []*SnapshotBucket `protobuf:"bytes,96,rep,name=rationale_buckets,json=rationaleBuckets,proto3" json:"rationale_buckets,omitempty"`
 	// Since version 6. In ascending order of height.
 	RationaleBlocks []*SnapshotRationaleBlock `protobuf:"bytes,97,rep,name=rationale_blocks,json=rationaleBlocks,proto3" json:"rationale_blocks,omitempty"`
+	// Since version 6. In ascending order of proposal ID.
+	InterruptedDraws []*SnapshotInterruptedDraw `protobuf:"bytes,32,rep,name=interrupted_draws,json=interruptedDraws,proto3" json:"interrupted_draws,omitempty"`
 	// Since version 4. In log order.
 	Restrictions []*RestrictionRecord `protobuf:"bytes,62,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
 	// In ascending order of digest.
@@ -406,6 +408,13 @@ func (x *SnapshotState) GetRationaleBuckets() []*SnapshotBucket {
 func (x *SnapshotState) GetRationaleBlocks() []*SnapshotRationaleBlock {
 	if x != nil {
 		return x.RationaleBlocks
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetInterruptedDraws() []*SnapshotInterruptedDraw {
+	if x != nil {
+		return x.InterruptedDraws
 	}
 	return nil
 }
@@ -765,6 +774,76 @@ func (x *SnapshotDrain) GetOrderedAtHeight() uint64 {
 	return 0
 }
 
+// SnapshotInterruptedDraw is a proposal that the end of an epoch has dropped, and whose retry is not decided.
+type SnapshotInterruptedDraw struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ProposalId []byte                 `protobuf:"bytes,1,opt,name=proposal_id,json=proposalId,proto3" json:"proposal_id,omitempty"`
+	ChangeId   []byte                 `protobuf:"bytes,2,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	// A digest of the profile and the panel.
+	JudgesId               []byte `protobuf:"bytes,3,opt,name=judges_id,json=judgesId,proto3" json:"judges_id,omitempty"`
+	DroppedAtSteadyClockMs int64  `protobuf:"varint,4,opt,name=dropped_at_steady_clock_ms,json=droppedAtSteadyClockMs,proto3" json:"dropped_at_steady_clock_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *SnapshotInterruptedDraw) Reset() {
+	*x = SnapshotInterruptedDraw{}
+	mi := &file_declog_v1_snapshot_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotInterruptedDraw) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotInterruptedDraw) ProtoMessage() {}
+
+func (x *SnapshotInterruptedDraw) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_snapshot_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotInterruptedDraw.ProtoReflect.Descriptor instead.
+func (*SnapshotInterruptedDraw) Descriptor() ([]byte, []int) {
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SnapshotInterruptedDraw) GetProposalId() []byte {
+	if x != nil {
+		return x.ProposalId
+	}
+	return nil
+}
+
+func (x *SnapshotInterruptedDraw) GetChangeId() []byte {
+	if x != nil {
+		return x.ChangeId
+	}
+	return nil
+}
+
+func (x *SnapshotInterruptedDraw) GetJudgesId() []byte {
+	if x != nil {
+		return x.JudgesId
+	}
+	return nil
+}
+
+func (x *SnapshotInterruptedDraw) GetDroppedAtSteadyClockMs() int64 {
+	if x != nil {
+		return x.DroppedAtSteadyClockMs
+	}
+	return 0
+}
+
 type SnapshotConfiguration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent for genesis.
@@ -777,7 +856,7 @@ type SnapshotConfiguration struct {
 
 func (x *SnapshotConfiguration) Reset() {
 	*x = SnapshotConfiguration{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[6]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +868,7 @@ func (x *SnapshotConfiguration) String() string {
 func (*SnapshotConfiguration) ProtoMessage() {}
 
 func (x *SnapshotConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[6]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +881,7 @@ func (x *SnapshotConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotConfiguration.ProtoReflect.Descriptor instead.
 func (*SnapshotConfiguration) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotConfiguration) GetVersion() *ConfigurationVersion {
@@ -847,7 +926,7 @@ type SnapshotValidator struct {
 
 func (x *SnapshotValidator) Reset() {
 	*x = SnapshotValidator{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[7]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +938,7 @@ func (x *SnapshotValidator) String() string {
 func (*SnapshotValidator) ProtoMessage() {}
 
 func (x *SnapshotValidator) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[7]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +951,7 @@ func (x *SnapshotValidator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotValidator.ProtoReflect.Descriptor instead.
 func (*SnapshotValidator) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotValidator) GetSequence() uint64 {
@@ -980,7 +1059,7 @@ type SnapshotRationaleBlock struct {
 
 func (x *SnapshotRationaleBlock) Reset() {
 	*x = SnapshotRationaleBlock{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[8]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1071,7 @@ func (x *SnapshotRationaleBlock) String() string {
 func (*SnapshotRationaleBlock) ProtoMessage() {}
 
 func (x *SnapshotRationaleBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[8]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1084,7 @@ func (x *SnapshotRationaleBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRationaleBlock.ProtoReflect.Descriptor instead.
 func (*SnapshotRationaleBlock) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotRationaleBlock) GetHeight() uint64 {
@@ -1053,7 +1132,7 @@ type SnapshotRationaleBatch struct {
 
 func (x *SnapshotRationaleBatch) Reset() {
 	*x = SnapshotRationaleBatch{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1144,7 @@ func (x *SnapshotRationaleBatch) String() string {
 func (*SnapshotRationaleBatch) ProtoMessage() {}
 
 func (x *SnapshotRationaleBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1157,7 @@ func (x *SnapshotRationaleBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRationaleBatch.ProtoReflect.Descriptor instead.
 func (*SnapshotRationaleBatch) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotRationaleBatch) GetOffset() uint32 {
@@ -1135,7 +1214,7 @@ type SnapshotAttachment struct {
 
 func (x *SnapshotAttachment) Reset() {
 	*x = SnapshotAttachment{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[10]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1226,7 @@ func (x *SnapshotAttachment) String() string {
 func (*SnapshotAttachment) ProtoMessage() {}
 
 func (x *SnapshotAttachment) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[10]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1239,7 @@ func (x *SnapshotAttachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAttachment.ProtoReflect.Descriptor instead.
 func (*SnapshotAttachment) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotAttachment) GetHeight() uint64 {
@@ -1197,7 +1276,7 @@ type SnapshotActionPrefix struct {
 
 func (x *SnapshotActionPrefix) Reset() {
 	*x = SnapshotActionPrefix{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[11]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1288,7 @@ func (x *SnapshotActionPrefix) String() string {
 func (*SnapshotActionPrefix) ProtoMessage() {}
 
 func (x *SnapshotActionPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[11]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1301,7 @@ func (x *SnapshotActionPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotActionPrefix.ProtoReflect.Descriptor instead.
 func (*SnapshotActionPrefix) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotActionPrefix) GetData() []byte {
@@ -1263,7 +1342,7 @@ type SnapshotBucket struct {
 
 func (x *SnapshotBucket) Reset() {
 	*x = SnapshotBucket{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[12]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1354,7 @@ func (x *SnapshotBucket) String() string {
 func (*SnapshotBucket) ProtoMessage() {}
 
 func (x *SnapshotBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[12]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1367,7 @@ func (x *SnapshotBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBucket.ProtoReflect.Descriptor instead.
 func (*SnapshotBucket) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotBucket) GetOpenedAtMs() int64 {
@@ -1384,7 +1463,7 @@ type SnapshotProposal struct {
 
 func (x *SnapshotProposal) Reset() {
 	*x = SnapshotProposal{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[13]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1475,7 @@ func (x *SnapshotProposal) String() string {
 func (*SnapshotProposal) ProtoMessage() {}
 
 func (x *SnapshotProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[13]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1488,7 @@ func (x *SnapshotProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotProposal.ProtoReflect.Descriptor instead.
 func (*SnapshotProposal) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotProposal) GetSignedProposal() *SignedProposal {
@@ -1619,7 +1698,7 @@ type SnapshotRefutation struct {
 
 func (x *SnapshotRefutation) Reset() {
 	*x = SnapshotRefutation{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[14]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1710,7 @@ func (x *SnapshotRefutation) String() string {
 func (*SnapshotRefutation) ProtoMessage() {}
 
 func (x *SnapshotRefutation) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[14]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1723,7 @@ func (x *SnapshotRefutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRefutation.ProtoReflect.Descriptor instead.
 func (*SnapshotRefutation) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotRefutation) GetRejecter() uint32 {
@@ -1685,7 +1764,7 @@ type SnapshotAttempt struct {
 
 func (x *SnapshotAttempt) Reset() {
 	*x = SnapshotAttempt{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[15]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1776,7 @@ func (x *SnapshotAttempt) String() string {
 func (*SnapshotAttempt) ProtoMessage() {}
 
 func (x *SnapshotAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[15]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1789,7 @@ func (x *SnapshotAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAttempt.ProtoReflect.Descriptor instead.
 func (*SnapshotAttempt) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotAttempt) GetExpiresAtMs() int64 {
@@ -1799,7 +1878,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12(\n" +
 	"\x10state_part_count\x18\x03 \x01(\rR\x0estatePartCount\x12!\n" +
-	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xed\x11\n" +
+	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xbe\x12\n" +
 	"\rSnapshotState\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x1a\n" +
@@ -1836,7 +1915,8 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x18unreported_write_buckets\x18X \x03(\v2\x19.declog.v1.SnapshotBucketR\x16unreportedWriteBuckets\x12F\n" +
 	"\x11execution_buckets\x18_ \x03(\v2\x19.declog.v1.SnapshotBucketR\x10executionBuckets\x12F\n" +
 	"\x11rationale_buckets\x18` \x03(\v2\x19.declog.v1.SnapshotBucketR\x10rationaleBuckets\x12L\n" +
-	"\x10rationale_blocks\x18a \x03(\v2!.declog.v1.SnapshotRationaleBlockR\x0frationaleBlocks\x12@\n" +
+	"\x10rationale_blocks\x18a \x03(\v2!.declog.v1.SnapshotRationaleBlockR\x0frationaleBlocks\x12O\n" +
+	"\x11interrupted_draws\x18  \x03(\v2\".declog.v1.SnapshotInterruptedDrawR\x10interruptedDraws\x12@\n" +
 	"\frestrictions\x18> \x03(\v2\x1c.declog.v1.RestrictionRecordR\frestrictions\x12>\n" +
 	"\x0eredacted_items\x181 \x03(\v2\x17.declog.v1.RedactedItemR\rredactedItems\x12D\n" +
 	"\x10redacted_bundles\x18M \x03(\v2\x19.declog.v1.RedactedBundleR\x0fredactedBundles\x129\n" +
@@ -1866,7 +1946,13 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\rsigned_action\x18\x01 \x01(\v2\x17.declog.v1.SignedActionR\fsignedAction\x128\n" +
 	"\x19ordered_at_ledger_time_ms\x18\x02 \x01(\x03R\x15orderedAtLedgerTimeMs\x12:\n" +
 	"\x1aordered_at_steady_clock_ms\x18\x03 \x01(\x03R\x16orderedAtSteadyClockMs\x12*\n" +
-	"\x11ordered_at_height\x18\x04 \x01(\x04R\x0forderedAtHeight\"x\n" +
+	"\x11ordered_at_height\x18\x04 \x01(\x04R\x0forderedAtHeight\"\xb0\x01\n" +
+	"\x17SnapshotInterruptedDraw\x12\x1f\n" +
+	"\vproposal_id\x18\x01 \x01(\fR\n" +
+	"proposalId\x12\x1b\n" +
+	"\tchange_id\x18\x02 \x01(\fR\bchangeId\x12\x1b\n" +
+	"\tjudges_id\x18\x03 \x01(\fR\bjudgesId\x12:\n" +
+	"\x1adropped_at_steady_clock_ms\x18\x04 \x01(\x03R\x16droppedAtSteadyClockMs\"x\n" +
 	"\x15SnapshotConfiguration\x129\n" +
 	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12$\n" +
 	"\x0evote_clocks_ms\x18\x02 \x03(\x03R\fvoteClocksMs\"\x83\x05\n" +
@@ -1981,94 +2067,96 @@ func file_declog_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_declog_v1_snapshot_proto_rawDescData
 }
 
-var file_declog_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_declog_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_declog_v1_snapshot_proto_goTypes = []any{
-	(*SnapshotIndex)(nil),          // 0: declog.v1.SnapshotIndex
-	(*SnapshotState)(nil),          // 1: declog.v1.SnapshotState
-	(*SnapshotTimeHistory)(nil),    // 2: declog.v1.SnapshotTimeHistory
-	(*MisdatedKeys)(nil),           // 3: declog.v1.MisdatedKeys
-	(*SnapshotExpiryRange)(nil),    // 4: declog.v1.SnapshotExpiryRange
-	(*SnapshotDrain)(nil),          // 5: declog.v1.SnapshotDrain
-	(*SnapshotConfiguration)(nil),  // 6: declog.v1.SnapshotConfiguration
-	(*SnapshotValidator)(nil),      // 7: declog.v1.SnapshotValidator
-	(*SnapshotRationaleBlock)(nil), // 8: declog.v1.SnapshotRationaleBlock
-	(*SnapshotRationaleBatch)(nil), // 9: declog.v1.SnapshotRationaleBatch
-	(*SnapshotAttachment)(nil),     // 10: declog.v1.SnapshotAttachment
-	(*SnapshotActionPrefix)(nil),   // 11: declog.v1.SnapshotActionPrefix
-	(*SnapshotBucket)(nil),         // 12: declog.v1.SnapshotBucket
-	(*SnapshotProposal)(nil),       // 13: declog.v1.SnapshotProposal
-	(*SnapshotRefutation)(nil),     // 14: declog.v1.SnapshotRefutation
-	(*SnapshotAttempt)(nil),        // 15: declog.v1.SnapshotAttempt
-	(*BlockHeader)(nil),            // 16: declog.v1.BlockHeader
-	(*SuspensionRecord)(nil),       // 17: declog.v1.SuspensionRecord
-	(*ArchiveState)(nil),           // 18: declog.v1.ArchiveState
-	(*ConfigurationVersion)(nil),   // 19: declog.v1.ConfigurationVersion
-	(*OutageState)(nil),            // 20: declog.v1.OutageState
-	(*DriftMonitorState)(nil),      // 21: declog.v1.DriftMonitorState
-	(*ThrottleState)(nil),          // 22: declog.v1.ThrottleState
-	(*AuthorizationState)(nil),     // 23: declog.v1.AuthorizationState
-	(*RestrictionRecord)(nil),      // 24: declog.v1.RestrictionRecord
-	(*RedactedItem)(nil),           // 25: declog.v1.RedactedItem
-	(*RedactedBundle)(nil),         // 26: declog.v1.RedactedBundle
-	(*Block)(nil),                  // 27: declog.v1.Block
-	(*SignedAction)(nil),           // 28: declog.v1.SignedAction
-	(*SignedProposal)(nil),         // 29: declog.v1.SignedProposal
-	(EscalationReason)(0),          // 30: declog.v1.EscalationReason
-	(*VoteTable)(nil),              // 31: declog.v1.VoteTable
-	(*Encoding)(nil),               // 32: declog.v1.Encoding
+	(*SnapshotIndex)(nil),           // 0: declog.v1.SnapshotIndex
+	(*SnapshotState)(nil),           // 1: declog.v1.SnapshotState
+	(*SnapshotTimeHistory)(nil),     // 2: declog.v1.SnapshotTimeHistory
+	(*MisdatedKeys)(nil),            // 3: declog.v1.MisdatedKeys
+	(*SnapshotExpiryRange)(nil),     // 4: declog.v1.SnapshotExpiryRange
+	(*SnapshotDrain)(nil),           // 5: declog.v1.SnapshotDrain
+	(*SnapshotInterruptedDraw)(nil), // 6: declog.v1.SnapshotInterruptedDraw
+	(*SnapshotConfiguration)(nil),   // 7: declog.v1.SnapshotConfiguration
+	(*SnapshotValidator)(nil),       // 8: declog.v1.SnapshotValidator
+	(*SnapshotRationaleBlock)(nil),  // 9: declog.v1.SnapshotRationaleBlock
+	(*SnapshotRationaleBatch)(nil),  // 10: declog.v1.SnapshotRationaleBatch
+	(*SnapshotAttachment)(nil),      // 11: declog.v1.SnapshotAttachment
+	(*SnapshotActionPrefix)(nil),    // 12: declog.v1.SnapshotActionPrefix
+	(*SnapshotBucket)(nil),          // 13: declog.v1.SnapshotBucket
+	(*SnapshotProposal)(nil),        // 14: declog.v1.SnapshotProposal
+	(*SnapshotRefutation)(nil),      // 15: declog.v1.SnapshotRefutation
+	(*SnapshotAttempt)(nil),         // 16: declog.v1.SnapshotAttempt
+	(*BlockHeader)(nil),             // 17: declog.v1.BlockHeader
+	(*SuspensionRecord)(nil),        // 18: declog.v1.SuspensionRecord
+	(*ArchiveState)(nil),            // 19: declog.v1.ArchiveState
+	(*ConfigurationVersion)(nil),    // 20: declog.v1.ConfigurationVersion
+	(*OutageState)(nil),             // 21: declog.v1.OutageState
+	(*DriftMonitorState)(nil),       // 22: declog.v1.DriftMonitorState
+	(*ThrottleState)(nil),           // 23: declog.v1.ThrottleState
+	(*AuthorizationState)(nil),      // 24: declog.v1.AuthorizationState
+	(*RestrictionRecord)(nil),       // 25: declog.v1.RestrictionRecord
+	(*RedactedItem)(nil),            // 26: declog.v1.RedactedItem
+	(*RedactedBundle)(nil),          // 27: declog.v1.RedactedBundle
+	(*Block)(nil),                   // 28: declog.v1.Block
+	(*SignedAction)(nil),            // 29: declog.v1.SignedAction
+	(*SignedProposal)(nil),          // 30: declog.v1.SignedProposal
+	(EscalationReason)(0),           // 31: declog.v1.EscalationReason
+	(*VoteTable)(nil),               // 32: declog.v1.VoteTable
+	(*Encoding)(nil),                // 33: declog.v1.Encoding
 }
 var file_declog_v1_snapshot_proto_depIdxs = []int32{
-	16, // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
-	6,  // 1: declog.v1.SnapshotState.configurations:type_name -> declog.v1.SnapshotConfiguration
-	7,  // 2: declog.v1.SnapshotState.validators:type_name -> declog.v1.SnapshotValidator
-	12, // 3: declog.v1.SnapshotState.key_buckets:type_name -> declog.v1.SnapshotBucket
-	12, // 4: declog.v1.SnapshotState.cooldown_buckets:type_name -> declog.v1.SnapshotBucket
-	12, // 5: declog.v1.SnapshotState.cited_item_buckets:type_name -> declog.v1.SnapshotBucket
-	12, // 6: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
-	17, // 7: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
-	12, // 8: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
-	12, // 9: declog.v1.SnapshotState.cooldown_summaries:type_name -> declog.v1.SnapshotBucket
-	18, // 10: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
+	17, // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
+	7,  // 1: declog.v1.SnapshotState.configurations:type_name -> declog.v1.SnapshotConfiguration
+	8,  // 2: declog.v1.SnapshotState.validators:type_name -> declog.v1.SnapshotValidator
+	13, // 3: declog.v1.SnapshotState.key_buckets:type_name -> declog.v1.SnapshotBucket
+	13, // 4: declog.v1.SnapshotState.cooldown_buckets:type_name -> declog.v1.SnapshotBucket
+	13, // 5: declog.v1.SnapshotState.cited_item_buckets:type_name -> declog.v1.SnapshotBucket
+	13, // 6: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
+	18, // 7: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
+	13, // 8: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
+	13, // 9: declog.v1.SnapshotState.cooldown_summaries:type_name -> declog.v1.SnapshotBucket
+	19, // 10: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
 	5,  // 11: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
-	19, // 12: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
-	20, // 13: declog.v1.SnapshotState.outage:type_name -> declog.v1.OutageState
-	21, // 14: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
-	22, // 15: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
+	20, // 12: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
+	21, // 13: declog.v1.SnapshotState.outage:type_name -> declog.v1.OutageState
+	22, // 14: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
+	23, // 15: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
 	2,  // 16: declog.v1.SnapshotState.time_history:type_name -> declog.v1.SnapshotTimeHistory
-	23, // 17: declog.v1.SnapshotState.authorizations:type_name -> declog.v1.AuthorizationState
-	12, // 18: declog.v1.SnapshotState.authorization_buckets:type_name -> declog.v1.SnapshotBucket
-	12, // 19: declog.v1.SnapshotState.footprint_buckets:type_name -> declog.v1.SnapshotBucket
-	12, // 20: declog.v1.SnapshotState.write_buckets:type_name -> declog.v1.SnapshotBucket
-	12, // 21: declog.v1.SnapshotState.open_write_buckets:type_name -> declog.v1.SnapshotBucket
-	12, // 22: declog.v1.SnapshotState.unreported_write_buckets:type_name -> declog.v1.SnapshotBucket
-	12, // 23: declog.v1.SnapshotState.execution_buckets:type_name -> declog.v1.SnapshotBucket
-	12, // 24: declog.v1.SnapshotState.rationale_buckets:type_name -> declog.v1.SnapshotBucket
-	8,  // 25: declog.v1.SnapshotState.rationale_blocks:type_name -> declog.v1.SnapshotRationaleBlock
-	24, // 26: declog.v1.SnapshotState.restrictions:type_name -> declog.v1.RestrictionRecord
-	25, // 27: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
-	26, // 28: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
-	13, // 29: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
-	27, // 30: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
-	4,  // 31: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
-	3,  // 32: declog.v1.SnapshotTimeHistory.misdated_keys:type_name -> declog.v1.MisdatedKeys
-	28, // 33: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
-	19, // 34: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	11, // 35: declog.v1.SnapshotValidator.action_prefix:type_name -> declog.v1.SnapshotActionPrefix
-	9,  // 36: declog.v1.SnapshotRationaleBlock.batches:type_name -> declog.v1.SnapshotRationaleBatch
-	29, // 37: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	30, // 38: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	31, // 39: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	15, // 40: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	30, // 41: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	14, // 42: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
-	31, // 43: declog.v1.SnapshotProposal.deferred_votes:type_name -> declog.v1.VoteTable
-	10, // 44: declog.v1.SnapshotProposal.attachments:type_name -> declog.v1.SnapshotAttachment
-	32, // 45: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	24, // 17: declog.v1.SnapshotState.authorizations:type_name -> declog.v1.AuthorizationState
+	13, // 18: declog.v1.SnapshotState.authorization_buckets:type_name -> declog.v1.SnapshotBucket
+	13, // 19: declog.v1.SnapshotState.footprint_buckets:type_name -> declog.v1.SnapshotBucket
+	13, // 20: declog.v1.SnapshotState.write_buckets:type_name -> declog.v1.SnapshotBucket
+	13, // 21: declog.v1.SnapshotState.open_write_buckets:type_name -> declog.v1.SnapshotBucket
+	13, // 22: declog.v1.SnapshotState.unreported_write_buckets:type_name -> declog.v1.SnapshotBucket
+	13, // 23: declog.v1.SnapshotState.execution_buckets:type_name -> declog.v1.SnapshotBucket
+	13, // 24: declog.v1.SnapshotState.rationale_buckets:type_name -> declog.v1.SnapshotBucket
+	9,  // 25: declog.v1.SnapshotState.rationale_blocks:type_name -> declog.v1.SnapshotRationaleBlock
+	6,  // 26: declog.v1.SnapshotState.interrupted_draws:type_name -> declog.v1.SnapshotInterruptedDraw
+	25, // 27: declog.v1.SnapshotState.restrictions:type_name -> declog.v1.RestrictionRecord
+	26, // 28: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
+	27, // 29: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
+	14, // 30: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
+	28, // 31: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
+	4,  // 32: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
+	3,  // 33: declog.v1.SnapshotTimeHistory.misdated_keys:type_name -> declog.v1.MisdatedKeys
+	29, // 34: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	20, // 35: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	12, // 36: declog.v1.SnapshotValidator.action_prefix:type_name -> declog.v1.SnapshotActionPrefix
+	10, // 37: declog.v1.SnapshotRationaleBlock.batches:type_name -> declog.v1.SnapshotRationaleBatch
+	30, // 38: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	31, // 39: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	32, // 40: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	16, // 41: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	31, // 42: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	15, // 43: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
+	32, // 44: declog.v1.SnapshotProposal.deferred_votes:type_name -> declog.v1.VoteTable
+	11, // 45: declog.v1.SnapshotProposal.attachments:type_name -> declog.v1.SnapshotAttachment
+	33, // 46: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
@@ -2091,7 +2179,7 @@ func file_declog_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_snapshot_proto_rawDesc), len(file_declog_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
