@@ -46,6 +46,11 @@ func init() {
 		buildClaimMutant("a proposal that the end of an epoch drops counts against its change", "cooldown.go",
 			" + c.interrupted.countsByChange[changeID]", "",
 			"TestEpochDecidesEarlierProposalsAndCountsTheDroppedLaterOnes", "NeedsVotes of a third draw"),
+		mutant{
+			"a dissent outlasts the epoch that drops its proposal",
+			[]patch{{"internal/server/voting/dissents.go", " && !v.config.Speculative.MayResumeDraw(proposalID)", ""}},
+			simPackage, "TestRejectionOfADroppedProposalIsRepeatedInTheNextEpoch", "expected two rejections",
+		},
 		buildClaimMutant("a retry before other judges is another attempt", "interrupted.go",
 			" && p.identifyJudges() == draw.judgesID", " && draw.droppedAtSteadyMs >= 0",
 			"TestRetryThatFailsBeforeOtherJudgesIsASecondAttempt", "count after the decision"),

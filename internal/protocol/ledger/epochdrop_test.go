@@ -99,14 +99,14 @@ func TestRetryThatFailsBeforeOtherJudgesIsASecondAttempt(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
 	earlier := h.startVoting("earlier", "earlier")
-	member := h.NewMember(len(h.Validators), genesistest.DeriveKey(fmt.Sprint("validator-", len(h.Validators))))
-	change := require.Value(governance.EditMembership(h.Log, []*pb.Member{member}, []string{"validator-0"}))
+	change := require.Value(governance.EditMembership(h.Log, nil, []string{"validator-63"}))
 	signed := h.draftChange(genesistest.ListMembershipOperations(h.Log, change)...)
 	require.ErrorIs(t, h.rejectAction(signed), ErrEpochEnding)
 	changeID := h.requirePending(h.startVoting("pending", "a")).GetDraw().ChangeID
 	h.queueVote(everyone, earlier, newEndorsement(""))
 	h.enterNextEpoch(h.executeBlock(0))
-	h.queueVote(everyone, h.startVoting("pending", "a"), newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
+	retry := h.startVoting("pending", "a")
+	h.queueVote(newSpan(0, 63), retry, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
 	requireEqual(t, "outcome", h.executeBlock(0).Entries[0].Entry.GetDecision().GetOutcome(), escalated)
 	requireEqual(t, "count after the decision", h.ledger.cooldown.getCount(changeID), 2)
 }
