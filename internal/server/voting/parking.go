@@ -11,38 +11,65 @@ var parkingDurations = [...]time.Duration{4 * time.Second, 32 * time.Second}
 
 // With slow judges, most tasks wait only for verdicts. They are parked, so that a reconciliation does not visit the whole backlog.
 
-type parkedTask struct {
-	task *task
-	// until is outdated if it differs from task.parkedUntil.
-	until time.Duration
+// parkedTasks is a list in ascending order of parkedUntil, whose links are fields of the tasks.
+//
+// Invariant: a task leaves it as soon as it is activated or removed. An element that stayed until its time would keep
+// the decided proposals of 32 s alive, which are three times the pending ones.
+type parkedTasks struct{ first, last *task }
+
+// parking is the part of a task that is zero unless the task is parked.
+type parking struct {
+	parkedIn                   *parkedTasks
+	parkedUntil                time.Duration
+	previousParked, nextParked *task
+}
+
+func (p *parkedTasks) appendTask(t *task, until time.Duration) {
+	if t.parking = (parking{parkedIn: p, parkedUntil: until, previousParked: p.last}); p.last == nil {
+		p.first = t
+	} else {
+		p.last.nextParked = t
+	}
+	p.last = t
+}
+
+func (t *task) leaveParking() (wasParked bool) {
+	if t.parkedIn == nil {
+		return false
+	}
+	if t.previousParked == nil {
+		t.parkedIn.first = t.nextParked
+	} else {
+		t.previousParked.nextParked = t.nextParked
+	}
+	if t.nextParked == nil {
+		t.parkedIn.last = t.previousParked
+	} else {
+		t.nextParked.previousParked = t.previousParked
+	}
+	t.parking = parking{}
+	return true
 }
 
 // activateTask must accompany each event that can give a parked task something to reconcile.
 func (v *Voter) activateTask(t *task) {
-	if t.parkedUntil != 0 && !t.isRemoved {
-		t.parkedUntil, v.orderedTasks = 0, append(v.orderedTasks, t)
+	if t.leaveParking() {
+		v.orderedTasks = append(v.orderedTasks, t)
 	}
 }
 
 // activateParked activates the tasks that are parked until at most limit.
 func (v *Voter) activateParked(limit time.Duration) {
-	for level, queue := range v.parked {
-		for ; len(queue) > 0 && queue[0].until <= limit; queue[0], queue = (parkedTask{}), queue[1:] {
-			if first := queue[0]; first.task.parkedUntil == first.until {
-				v.activateTask(first.task)
-			}
+	for level := range v.parked {
+		for list := &v.parked[level]; list.first != nil && list.first.parkedUntil <= limit; {
+			v.activateTask(list.first)
 		}
-		// The elements of decided proposals would keep their tasks alive.
-		for len(queue) > 0 && queue[0].task.isRemoved {
-			queue[0], queue = parkedTask{}, queue[1:]
-		}
-		v.parked[level] = queue
 	}
 }
 
 func (v *Voter) parkIdleTasks(now time.Duration) {
 	v.orderedTasks = slices.DeleteFunc(v.orderedTasks, func(t *task) bool {
-		if !v.isIdleUntil(t, now+parkingDurations[0]) {
+		if t.isRemoved || !v.isIdleUntil(t, now+parkingDurations[0]) {
 			return false
 		}
 		level := 0
@@ -52,8 +79,7 @@ func (v *Voter) parkIdleTasks(now time.Duration) {
 			level = 1
 		}
 		v.unloadCase(t)
-		t.parkedUntil = now + parkingDurations[level]
-		v.parked[level] = append(v.parked[level], parkedTask{task: t, until: t.parkedUntil})
+		v.parked[level].appendTask(t, now+parkingDurations[level])
 		return true
 	})
 }

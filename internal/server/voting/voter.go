@@ -30,8 +30,8 @@ type Voter struct {
 	tasks    map[signing.Digest]*task
 	// orderedTasks lists the tasks that are not parked, for deterministic iteration. It may contain removed ones.
 	orderedTasks []*task
-	// parked has a queue for each of parkingDurations, in ascending order of until.
-	parked [len(parkingDurations)][]parkedTask
+	// parked has a list for each of parkingDurations.
+	parked [len(parkingDurations)]parkedTasks
 	// uncut lists the tasks whose votes await a ballot that takes texts.
 	// hasUrgentText is set if one has needsInlineText.
 	uncut         []*task
@@ -66,13 +66,12 @@ type Voter struct {
 //	unordered  no position                nothing            proposed or admitted; removed, at the evidence timeout
 //	proposed   proposedAt is unfinalized  storage and check  admitted; unordered, if its block may be orphaned
 //	admitted   admitted != nil            everything         parked, if isIdleUntil; removed, when a finalized block closes the attempt
-//	parked     parkedUntil != 0           nothing            admitted, by activateTask or at parkedUntil; removed
+//	parked     parkedIn != nil            nothing            admitted, by activateTask or at parkedUntil; removed
 //	removed    isRemoved                  nothing            none. A retry can inherit its judge call; see firstcalls.go
 type task struct {
 	id        signing.Digest
 	createdAt time.Duration
-	// parkedUntil is 0 while the task is in orderedTasks.
-	parkedUntil time.Duration
+	parking
 	// admitted is the ledger's record, once the attempt is in a finalized block.
 	admitted   *ledger.Attempt
 	admittedAt time.Duration
@@ -150,6 +149,7 @@ func (v *Voter) removeTask(id signing.Digest) {
 	if t := v.tasks[id]; t != nil {
 		v.withdrawQueuedCall(t)
 		v.detachCall(t)
+		t.leaveParking()
 		t.isRemoved, t.judged, t.earlyBundle = true, nil, nil
 		delete(v.tasks, id)
 		v.repeatFailedReads(t)
