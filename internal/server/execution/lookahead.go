@@ -96,6 +96,7 @@ func (e *Executor) executeQueued() {
 		if !isComplete {
 			return nil
 		}
+		e.environment.Scheduler.RunJob(runloop.PoolOrdering, state.FinishBlock, func() {}) // It precedes the next block.
 		l.deliver(blocks[len(blocks)-1].id, state.GetCheckpoint())
 		return state
 	})
