@@ -191,7 +191,7 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	}
 	signed, ingress := ordered.Attempt.GetSignedProposal(), ordered.Ingress
 	rival := l.proposals[candidate.keyID]
-	if rival != nil {
+	if l.preserveProposal(rival); rival != nil {
 		if err := l.authenticateRival(rival, authenticitySubject{l.log, candidate.id, ordered.Attempt}); err != nil {
 			return err
 		}

@@ -127,6 +127,7 @@ func (l *Ledger) authenticateAttempts(attempts []*Attempt) {
 	l.verifySubjects(subjects...)
 	for index, attempt := range attempts {
 		err := l.authenticity[subjects[index].getKey()]
+		l.preserveProposal(attempt.proposal)
 		if attempt.isVerified = err == nil; attempt.isVerified {
 			continue
 		}

@@ -249,17 +249,29 @@ func (s *stageTimer) reportStages(b *testing.B, proposalCount int) {
 	}
 }
 
-// BenchmarkSnapshotOfBacklog reports the time for which a snapshot of 100,000 pending proposals delays a round.
+// BenchmarkSnapshotOfBacklog reports the longest time for which a snapshot of 100,000 pending proposals delays a round.
 func BenchmarkSnapshotOfBacklog(b *testing.B) {
-	fixture, blocks := buildSteadyLoad(100, steadyLoad{attemptsPerBlock: 1000, latency: judgeLatency{3, 400, 1}})
-	l := New(fixture.Log)
-	for _, block := range blocks {
-		l.Execute(block.header, DecodeBatch(block.payload))
-	}
+	const interval = 1000
+	fixture, blocks := buildSteadyLoad(interval, steadyLoad{attemptsPerBlock: 100, latency: judgeLatency{3, 4000, 1}})
+	fixture.Log.Parameters.SnapshotIntervalBlocks = interval
+	var l *Ledger
 	var snapshot *Snapshot
+	var durations []float64
 	for b.Loop() {
-		snapshot = l.buildSnapshot()
+		l, durations = New(fixture.Log), nil
+		for _, block := range blocks {
+			batch := DecodeBatch(block.payload)
+			batch.VerifySignatures(fixture.Log)
+			start := time.Now()
+			l.Prepare(block.header.GetHeight(), batch)
+			snapshot = l.Execute(block.header, batch).Snapshot
+			durations = append(durations, time.Since(start).Seconds()*1e3)
+		}
 	}
+	before, during := durations[interval-200:interval-100], durations[interval-100:]
+	b.ReportMetric(slices.Sorted(slices.Values(before))[len(before)/2], "usual-ms")
+	b.ReportMetric(slices.Sorted(slices.Values(during))[len(during)/2], "median-ms")
+	b.ReportMetric(slices.Max(during), "max-ms")
 	b.ReportMetric(float64(len(slices.Concat(snapshot.Parts...)))/1e6, "MB")
 	b.ReportMetric(float64(l.CountPending()), "pending")
 }

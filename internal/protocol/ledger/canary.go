@@ -75,6 +75,7 @@ func (l *Ledger) advanceCanaries(d *domain, stepMs int64) {
 	if !l.isVoteClockRunning(d) {
 		for p := range d.canaries.listValues() {
 			if p.available != nil {
+				l.preserveProposal(p)
 				p.extraWaitMs += stepMs
 			}
 		}
@@ -129,6 +130,7 @@ func (l *Ledger) expediteCanaries(d *domain) {
 	}
 	for p := range d.canaries.listValues() {
 		if p.available != nil {
+			l.preserveProposal(p)
 			p.extraWaitMs = l.log.Parameters.GetJudgeTimeoutMs()
 		}
 		if p == independent[index] {

@@ -52,6 +52,7 @@ func (l *Ledger) preloadProposals(proposals []*proposal) {
 }
 
 func (l *Ledger) evaluateProposal(p *proposal) {
+	l.preserveProposal(p)
 	switch {
 	case p.isObservation():
 		l.evaluateObservation(p)
@@ -154,6 +155,7 @@ func (p *proposal) countEndorsementsBelowThreshold() int {
 
 // decideProposal appends the proposal's entry to the log, unless the proposal is forged.
 func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged bool) {
+	l.preserveProposal(p)
 	if !l.confirmSignature(p) {
 		return false
 	}

@@ -207,6 +207,7 @@ func (l *Ledger) releaseVotes(block *rationaleBlock, ordinal uint16, authors val
 }
 
 func (l *Ledger) releaseVotesOn(p *proposal, released attachment, isDurable bool) {
+	l.preserveProposal(p)
 	d := &p.votes.deferred
 	index := slices.IndexFunc(d.attachments, func(a attachment) bool {
 		return a.height == released.height && a.ordinal == released.ordinal

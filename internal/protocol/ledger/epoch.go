@@ -192,7 +192,7 @@ func (l *Ledger) closeProposals() {
 	for _, p := range l.pending { // Each removal changes the counts of its change.
 		isDropped[p] = l.isLeftToNextEpoch(p)
 	}
-	for _, p := range l.listProposals() {
+	for _, p := range l.listProposalsToChange() {
 		p.abortReason = pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED // It also exempts a dropped proposal from its client's variant limit.
 		if p.available != nil && !isDropped[p] {
 			l.evaluateProposal(p)

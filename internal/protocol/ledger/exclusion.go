@@ -56,7 +56,7 @@ func (l *Ledger) applyExclusions(m *monitor) {
 	if m.excluded = m.exclusion.FindExcluded().Union(m.excludedByPending); m.excluded.Subtract(previous).IsEmpty() {
 		return
 	}
-	for _, p := range l.listProposals() {
+	for _, p := range l.listProposalsToChange() {
 		if p.needsVotes() {
 			p.votes.excludeValidators(l.findExcluded(p))
 			l.markChanged(p)

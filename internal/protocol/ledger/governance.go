@@ -191,7 +191,7 @@ func (l *Ledger) enterState(next governance.State) {
 		l.addConfiguration(next.Log)
 	}
 	l.updateMonitors()
-	for _, p := range l.listProposals() {
+	for _, p := range l.listProposalsToChange() {
 		if !p.needsVotes() || p.isAborted() {
 			continue
 		}

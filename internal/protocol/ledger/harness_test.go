@@ -219,6 +219,7 @@ func (h *harness) executeBlock(stepMs int64) *Result {
 	batch.VerifySignatures(h.ledger.log)
 	h.prepareBlock(header.GetHeight(), batch)
 	result := h.ledger.Execute(header, batch)
+	h.restored.rewindDraft()
 	if actual, expected := formatResult(h.restored, h.restored.Execute(header, batch)), formatResult(h.ledger, result); actual != expected {
 		h.t.Fatalf("block %d after a restore gives\n%s\nexpected\n%s", h.height, actual, expected)
 	}

@@ -99,6 +99,7 @@ func (l *Ledger) listAttemptsAfterIdle() (attempts []*Attempt, idleMs int64) {
 // postponeAdmissions keeps evidenceTimers sorted, because no attempt was admitted later than these.
 func (l *Ledger) postponeAdmissions(attempts []*Attempt, delayMs int64) {
 	for _, attempt := range attempts {
+		l.preserveProposal(attempt.proposal)
 		attempt.admittedAtMs += delayMs
 		attempt.evidenceTimer.moveTo(&l.evidenceTimers, attempt)
 	}

@@ -96,6 +96,8 @@ type ledgerState struct {
 	proposals     map[signing.Digest]*proposal
 	pending       map[signing.Digest]*proposal
 	drawsByChange map[signing.Digest]uint32
+	// proposalOrder holds them by first position, and the removed ones that the draft still lacks.
+	proposalOrder linkedList[proposal]
 	// drawsByVariant counts them under each result of listPendingVariantKeys, after countVariants.
 	drawsByVariant map[signing.Digest]int
 
@@ -109,6 +111,8 @@ type ledgerState struct {
 	confirmationTimers, wideningTimers, dormant timerHeap
 
 	untracked untracked
+	// draft is nil unless a snapshot is in progress. Prepare and FinishBlock write it too.
+	draft *snapshotDraft
 
 	// The remaining fields carry nothing from one block to the next.
 	result  *Result
@@ -117,12 +121,10 @@ type ledgerState struct {
 
 	// Prepare writes the following fields. preparedBatch is the batch whose statements it has transposed on the current
 	// state, or nil.
-	preparedBatch   *Batch
-	newestAvailable newestAvailable
-	statements      blockStatements
-	authenticity    authenticityCache
-	// previousState is the result of prepareSnapshot.
-	previousState     *encodedState
+	preparedBatch     *Batch
+	newestAvailable   newestAvailable
+	statements        blockStatements
+	authenticity      authenticityCache
 	spareProposals    spareValues[proposal]
 	spareEntries      spareValues[decisionMessages]
 	spareBundles      spareValues[bundleMessages]
@@ -213,14 +215,12 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 // executeBlock requires writerMutex.
 func (l *Ledger) executeBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	l.applyUntracked()
+	l.advanceSnapshot()
 	isSnapshotDue := l.isSnapshotDue()
-	l.prepareSnapshot()
 	result := l.applyBlock(header, batch)
-	if isSnapshotDue || l.successor != nil {
-		result.Snapshot = l.takeSnapshot(batch)
-	}
+	result.Snapshot = l.finishSnapshot(batch, isSnapshotDue)
 	l.updateCheckpoint(result.Snapshot)
-	result.Checkpoint, l.previousState = l.checkpoint, nil
+	result.Checkpoint = l.checkpoint
 	return result
 }
 

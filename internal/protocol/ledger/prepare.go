@@ -32,7 +32,7 @@ func (l *Ledger) Prepare(height uint64, batch *Batch) {
 		return
 	}
 	l.applyUntracked()
-	l.prepareSnapshot()
+	l.advanceSnapshot()
 	l.transposeStatements(batch)
 	l.statements.stageTables()
 	l.verifyRivals(batch)

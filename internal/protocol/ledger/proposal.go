@@ -134,6 +134,10 @@ type proposal struct {
 	encodedSigned          []byte
 	attempts               []*Attempt
 	voteTimer, canaryOrder link[proposal]
+	order                  link[proposal]
+	// preserved is the encoding that Ledger.draft needs, from the first change until the draft has taken it.
+	preserved []byte
+	isRemoved bool
 
 	// firstAttempt and attemptsArray spare most proposals two allocations.
 	attemptsArray [1]*Attempt
@@ -165,23 +169,28 @@ func compareAttempts(a, b *Attempt) int { return a.Position.Compare(b.Position) 
 
 // listProposals returns the pending and the dormant proposals in ascending order of first position.
 func (l *Ledger) listProposals() []*proposal {
-	// Proposals are nearly in order by their attempts, which makes the sort cheap.
 	proposals := make([]*proposal, 0, len(l.proposals))
-	for attempt := range l.ListAttempts() {
-		if attempt.proposal.attempts[0] == attempt {
-			proposals = append(proposals, attempt.proposal)
+	for p := range l.proposalOrder.listValues() {
+		if !p.isRemoved {
+			proposals = append(proposals, p)
 		}
 	}
-	for _, expiry := range l.dormant {
-		proposals = append(proposals, expiry.proposal)
-	}
-	slices.SortFunc(proposals, compareProposals)
 	return proposals
 }
 
-// addProposal registers a proposal that has no attempt yet.
+// listProposalsToChange is listProposals for a caller that may change any of them.
+func (l *Ledger) listProposalsToChange() []*proposal {
+	proposals := l.listProposals()
+	for _, p := range proposals {
+		l.preserveProposal(p)
+	}
+	return proposals
+}
+
+// addProposal registers a proposal that has no attempt yet. Proposals must be added in order of first position.
 func (l *Ledger) addProposal(p *proposal) {
 	l.proposals[p.keyID], p.attempts = p, p.attemptsArray[:0]
+	p.order.moveTo(&l.proposalOrder, p)
 	p.configuration.proposalCount++
 	if p.recordsVotes() {
 		p.votes.excluded, p.votes.citationTable = l.findExcluded(p), newCitationTable(len(l.validators))
@@ -199,6 +208,10 @@ func (l *Ledger) addProposal(p *proposal) {
 
 // removeProposal closes the proposal's attempts and forgets it. isPenalized adds its change to the cooldown.
 func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
+	l.preserveProposal(p)
+	if p.isRemoved = true; p.preserved == nil {
+		p.order.remove()
+	}
 	for _, attempt := range p.attempts {
 		l.closeAttempt(attempt)
 	}
@@ -253,8 +266,9 @@ func (l *Ledger) closeAttempt(attempt *Attempt) {
 
 // dropAttempt closes an attempt without an entry.
 func (l *Ledger) dropAttempt(attempt *Attempt) {
-	l.closeAttempt(attempt)
 	p := attempt.proposal
+	l.preserveProposal(p)
+	l.closeAttempt(attempt)
 	p.attempts = slices.DeleteFunc(p.attempts, func(other *Attempt) bool { return other == attempt })
 	switch {
 	case len(p.attempts) > 0:

@@ -41,7 +41,12 @@ func restoreParts(log *genesis.Log, parts [][]byte, verifiesParts bool) (*Ledger
 	if err := l.restoreState(state, buckets, nil); err != nil {
 		return nil, nil, fmt.Errorf("snapshot of block %d: %w", state.GetHeader().GetHeight(), err)
 	}
-	if block := state.GetNextBlock(); block != nil {
+	blocks := state.GetEarlierBlocks()
+	if state.GetNextBlock() != nil {
+		blocks = append(blocks, state.GetNextBlock())
+	}
+	for _, block := range blocks {
+		l.applyUntracked()
 		batch := DecodeBatchAt(block.GetHeader().GetVersion(), block.GetPayload())
 		batch.VerifySignatures(l.log)
 		l.applyBlock(block.GetHeader(), batch)

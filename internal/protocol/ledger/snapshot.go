@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/pilgrim-cloud/declog/internal/net/wire"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -13,17 +12,6 @@ import (
 
 // MaxSnapshotPartBytes is the size limit of one part of a snapshot.
 const MaxSnapshotPartBytes = 4 << 20
-
-const (
-	// A snapshot follows maxReplayEntries entries, or minReplayEntries if they have taken maxReplayMs by the steady clock.
-	// A slow machine decides fewer entries in that time, so it also has fewer to execute again after a restart.
-	minReplayEntries, maxReplayEntries = 1 << 11, 1 << 14
-	maxReplayMs                        = 4000
-	// proposalsPerSnapshotChunk proposals are encoded and hashed by one goroutine. Each chunk starts a new part.
-	proposalsPerSnapshotChunk = 2048
-	// typicalVoteStateBytes is about what a snapshot has for a proposal beside its signed form and its citations.
-	typicalVoteStateBytes = 640
-)
 
 // Snapshot is the complete state of a ledger. All replicas produce the same bytes.
 type Snapshot struct {
@@ -66,38 +54,11 @@ func decodeSnapshotIndex(first []byte) (*pb.SnapshotIndex, []signing.Digest, err
 	return index, digests, nil
 }
 
-// isSnapshotDue reports whether the next block makes a snapshot, whatever it contains.
-func (l *Ledger) isSnapshotDue() bool {
-	// A snapshot encodes each undecided proposal, which is thus at most one per entry.
-	intervalEntries := max(maxReplayEntries, len(l.proposals))
-	if l.steadyMs-l.snapshotSteadyMs >= maxReplayMs {
-		intervalEntries = min(intervalEntries, max(minReplayEntries, 2*len(l.proposals)))
-	}
-	return (l.checkpoint.GetHeight()+1)%l.log.Parameters.GetSnapshotIntervalBlocks() == 0 || l.checkpoint.GetEndsSegment() ||
-		l.frontier.End()-l.snapshotLogSize >= uint64(intervalEntries)
+// buildSnapshot encodes the current state at once.
+func (l *Ledger) buildSnapshot() *Snapshot {
+	prefix, buckets := l.encodeStateAndBuckets()
+	return l.assembleSnapshot(&encodedState{encodeChunks(prefix, l.listProposals(), false), buckets})
 }
-
-// prepareSnapshot encodes the state before a block that makes a snapshot. That state and the block determine the state after it,
-// and need not wait for the block's certificate. A state without proposals is encoded after the block: it is small,
-// and may be that of an earlier epoch. So is one that the legacy ledger has just handed over.
-func (l *Ledger) prepareSnapshot() {
-	if l.previousState == nil && len(l.proposals) > 0 && !isLegacyVersion(l.header.GetVersion()) &&
-		l.isSnapshotDue() {
-		l.previousState = l.encodeParts()
-	}
-}
-
-// takeSnapshot is called at the end of a block that makes a snapshot.
-func (l *Ledger) takeSnapshot(batch *Batch) *Snapshot {
-	if l.previousState == nil || l.successor != nil { // The next epoch's committee cannot execute a block of this one.
-		return l.buildSnapshot()
-	}
-	suffix := signing.Marshal(&pb.SnapshotState{NextBlock: &pb.Block{Header: l.header, Payload: batch.payload}})
-	l.previousState.stateParts = append(l.previousState.stateParts, splitIntoParts(suffix)...)
-	return l.assembleSnapshot(l.previousState)
-}
-
-func (l *Ledger) buildSnapshot() *Snapshot { return l.assembleSnapshot(l.encodeParts()) }
 
 // encodedState holds the hashed parts of a snapshot, except the index.
 type encodedState struct{ stateParts, bucketParts []snapshotPart }
@@ -124,10 +85,10 @@ func (l *Ledger) assembleSnapshot(state *encodedState) *Snapshot {
 	return l.wrapSnapshotParts(parts)
 }
 
-func (l *Ledger) encodeParts() *encodedState {
+// encodeStateAndBuckets leaves out the proposals.
+func (l *Ledger) encodeStateAndBuckets() (encoded []byte, buckets []snapshotPart) {
 	l.applyUntracked()
 	state := l.buildState()
-	var buckets []snapshotPart
 	addBucket := func(messages *[]*pb.SnapshotBucket, b *bucket) {
 		*messages = append(*messages, &pb.SnapshotBucket{
 			OpenedAtMs: b.openedAtMs, UsedAtMs: b.usedAtMs, UsedAtSteadyClockMs: b.usedAtSteadyMs,
@@ -174,7 +135,7 @@ func (l *Ledger) encodeParts() *encodedState {
 	for _, b := range l.archive.rationales.buckets {
 		addBucket(&state.RationaleBuckets, &b.bucket)
 	}
-	return &encodedState{stateParts: l.encodeState(state), bucketParts: buckets}
+	return signing.Marshal(state), buckets
 }
 
 func (l *Ledger) wrapSnapshotParts(parts [][]byte) *Snapshot {
@@ -211,38 +172,6 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 		})
 	}
 	return state
-}
-
-// encodeState appends the proposals, which can be many thousands, to the result of buildState, and returns hashed parts.
-// It has less than one round, so it uses all cores.
-func (l *Ledger) encodeState(state *pb.SnapshotState) []snapshotPart {
-	proposals := l.listProposals()
-	chunks := make([][]snapshotPart, len(proposals)/proposalsPerSnapshotChunk+1)
-	var group sync.WaitGroup
-	for index := range chunks {
-		group.Go(func() {
-			var prefix []byte
-			if index == 0 {
-				prefix = signing.Marshal(state)
-			}
-			start := index * proposalsPerSnapshotChunk
-			chunks[index] = encodeProposals(prefix, proposals[start:min(start+proposalsPerSnapshotChunk, len(proposals))])
-		})
-	}
-	group.Wait()
-	return slices.Concat(chunks...)
-}
-
-func encodeProposals(prefix []byte, proposals []*proposal) []snapshotPart {
-	byteCount := len(proposals) * typicalVoteStateBytes
-	for _, p := range proposals {
-		byteCount += len(p.encodedSigned) + len(p.votes.rows)
-	}
-	w := wire.Writer{Encoded: slices.Grow(prefix, byteCount)}
-	for _, p := range proposals {
-		p.writeMessage(&w)
-	}
-	return splitIntoParts(w.Encoded)
 }
 
 // writeMessage encodes an element of SnapshotState.proposals. The numbers are those of snapshot.proto.

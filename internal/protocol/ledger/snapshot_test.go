@@ -106,7 +106,7 @@ func TestPrepareEncodesThePendingProposals(t *testing.T) {
 	batch := DecodeBatch(payload)
 	batch.VerifySignatures(h.Log)
 	h.ledger.Prepare(header.GetHeight(), batch)
-	prepared := h.ledger.previousState.stateParts[0].data
+	prepared := h.ledger.draft.stateParts[0].data
 	snapshot := h.ledger.Execute(header, batch).Snapshot
 	requireEqual(t, "first state part", &snapshot.Parts[1][0], &prepared[0])
 

@@ -59,6 +59,11 @@ func (l *Ledger) transposeStatements(batch *Batch) {
 		}
 	}
 	s.releaseSlots()
+	for index := 0; l.draft != nil && index < len(s.columns); index++ {
+		if attempt := s.columns[index].attempt; attempt != nil {
+			l.preserveProposal(attempt.proposal)
+		}
+	}
 	s.groupVotes()
 	l.collectBatchHolders(batch)
 }

@@ -44,7 +44,10 @@ type variantDelta struct {
 func (l *Ledger) FinishBlock() {
 	l.writerMutex.Lock()
 	defer l.writerMutex.Unlock()
-	l.applyUntracked()
+	if l.legacy == nil {
+		l.applyUntracked()
+		l.advanceSnapshot()
+	}
 }
 
 func (l *Ledger) applyUntracked() {

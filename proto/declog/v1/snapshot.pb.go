@@ -150,10 +150,12 @@ type SnapshotState struct {
 	RedactedItems []*RedactedItem `protobuf:"bytes,49,rep,name=redacted_items,json=redactedItems,proto3" json:"redacted_items,omitempty"`
 	// In ascending order of entry index.
 	RedactedBundles []*RedactedBundle `protobuf:"bytes,77,rep,name=redacted_bundles,json=redactedBundles,proto3" json:"redacted_bundles,omitempty"`
-	// In ascending order of first position. The ledger appends this field and the next to the others, so they must remain the last.
+	// In ascending order of first position. The ledger appends this field and the next two to the others, so they must remain the last.
 	Proposals []*SnapshotProposal `protobuf:"bytes,100,rep,name=proposals,proto3" json:"proposals,omitempty"`
-	// If set, the snapshot denotes the state after this block, which follows the one with header. It has no parent_certificate.
-	NextBlock     *Block `protobuf:"bytes,101,opt,name=next_block,json=nextBlock,proto3" json:"next_block,omitempty"`
+	// If set, the snapshot denotes the state after this block, which follows earlier_blocks. It has no parent_certificate.
+	NextBlock *Block `protobuf:"bytes,101,opt,name=next_block,json=nextBlock,proto3" json:"next_block,omitempty"`
+	// The blocks between the one with header and next_block, in order. They have no parent_certificate.
+	EarlierBlocks []*Block `protobuf:"bytes,102,rep,name=earlier_blocks,json=earlierBlocks,proto3" json:"earlier_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,6 +452,13 @@ func (x *SnapshotState) GetProposals() []*SnapshotProposal {
 func (x *SnapshotState) GetNextBlock() *Block {
 	if x != nil {
 		return x.NextBlock
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetEarlierBlocks() []*Block {
+	if x != nil {
+		return x.EarlierBlocks
 	}
 	return nil
 }
@@ -1878,7 +1887,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12(\n" +
 	"\x10state_part_count\x18\x03 \x01(\rR\x0estatePartCount\x12!\n" +
-	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xbe\x12\n" +
+	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xf7\x12\n" +
 	"\rSnapshotState\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x1a\n" +
@@ -1922,7 +1931,8 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x10redacted_bundles\x18M \x03(\v2\x19.declog.v1.RedactedBundleR\x0fredactedBundles\x129\n" +
 	"\tproposals\x18d \x03(\v2\x1b.declog.v1.SnapshotProposalR\tproposals\x12/\n" +
 	"\n" +
-	"next_block\x18e \x01(\v2\x10.declog.v1.BlockR\tnextBlock\"\x96\x03\n" +
+	"next_block\x18e \x01(\v2\x10.declog.v1.BlockR\tnextBlock\x127\n" +
+	"\x0eearlier_blocks\x18f \x03(\v2\x10.declog.v1.BlockR\rearlierBlocks\"\x96\x03\n" +
 	"\x13SnapshotTimeHistory\x12\x1b\n" +
 	"\tjumped_ms\x18\x01 \x01(\x03R\bjumpedMs\x12,\n" +
 	"\x12first_admission_ms\x18\x02 \x01(\x03R\x10firstAdmissionMs\x12C\n" +
@@ -2137,26 +2147,27 @@ var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	27, // 29: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
 	14, // 30: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
 	28, // 31: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
-	4,  // 32: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
-	3,  // 33: declog.v1.SnapshotTimeHistory.misdated_keys:type_name -> declog.v1.MisdatedKeys
-	29, // 34: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
-	20, // 35: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	12, // 36: declog.v1.SnapshotValidator.action_prefix:type_name -> declog.v1.SnapshotActionPrefix
-	10, // 37: declog.v1.SnapshotRationaleBlock.batches:type_name -> declog.v1.SnapshotRationaleBatch
-	30, // 38: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	31, // 39: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	32, // 40: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	16, // 41: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	31, // 42: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	15, // 43: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
-	32, // 44: declog.v1.SnapshotProposal.deferred_votes:type_name -> declog.v1.VoteTable
-	11, // 45: declog.v1.SnapshotProposal.attachments:type_name -> declog.v1.SnapshotAttachment
-	33, // 46: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	28, // 32: declog.v1.SnapshotState.earlier_blocks:type_name -> declog.v1.Block
+	4,  // 33: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
+	3,  // 34: declog.v1.SnapshotTimeHistory.misdated_keys:type_name -> declog.v1.MisdatedKeys
+	29, // 35: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	20, // 36: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	12, // 37: declog.v1.SnapshotValidator.action_prefix:type_name -> declog.v1.SnapshotActionPrefix
+	10, // 38: declog.v1.SnapshotRationaleBlock.batches:type_name -> declog.v1.SnapshotRationaleBatch
+	30, // 39: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	31, // 40: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	32, // 41: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	16, // 42: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	31, // 43: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	15, // 44: declog.v1.SnapshotProposal.refutations:type_name -> declog.v1.SnapshotRefutation
+	32, // 45: declog.v1.SnapshotProposal.deferred_votes:type_name -> declog.v1.VoteTable
+	11, // 46: declog.v1.SnapshotProposal.attachments:type_name -> declog.v1.SnapshotAttachment
+	33, // 47: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
