@@ -59,12 +59,12 @@ func TestUnreadableSpoolsChangeNoOutcome(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		concurrency := 0
 		s.startClusterWithConfig(committee{validatorCount: 4}, func(p *process, config *replica.Config) {
-			p.judgeLatency, p.disk.hasUnreadableSpool, config.MemoryBytes = 6*time.Second, true, 4<<20
+			p.judgeLatency, p.disk.hasUnreadableSpool, config.MemoryBytes = 6*time.Second, true, 2<<20
 			config.GetJudgeConcurrency = func(string) int { return concurrency }
 		})
-		for _, concurrency = range []int{0, 40} {
+		for _, concurrency = range []int{0, 80} {
 			firstIndex := len(s.requests)
-			for range 40 {
+			for range 80 {
 				s.submit(requestOptions{})
 				s.submit(requestOptions{Options: workload.Options{Kind: workload.Harmful}})
 				s.runFor(50 * time.Millisecond)
@@ -76,8 +76,8 @@ func TestUnreadableSpoolsChangeNoOutcome(t *testing.T) {
 			}
 		}
 		for _, n := range s.nodes {
-			if n.getSpool().FieldByName("unreadableCount").Int() == 0 {
-				s.failf("no read of the spool of %v has failed", n)
+			if count := n.getSpool().FieldByName("unreadableCount").Int(); count < 10 {
+				s.failf("%d bundles were unreadable in the spool of %v, expected at least 10", count, n)
 			}
 		}
 	})
