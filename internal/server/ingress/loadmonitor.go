@@ -19,6 +19,8 @@ const shardOverheadBytes = 512
 
 const defaultCoreCount = 4
 
+const refusalLogInterval = 10 * time.Second
+
 // maxBlockGap bounds what the time between two blocks adds to a pause, because a stall of the ordering is no lasting
 // delay.
 const maxBlockGap = 200 * time.Millisecond
@@ -41,6 +43,9 @@ type loadMonitor struct {
 	roundTrip                                time.Duration
 	// largeAttemptTimes has the time at which each ingress last ordered an attempt of a large bundle.
 	largeAttemptTimes map[int]time.Duration
+	// refusalCount counts the refusals that the log does not have yet.
+	refusalCount     int
+	nextRefusalLogAt time.Duration
 	// groupSource is the configuration whose groups the controller has.
 	groupSource *pb.Configuration
 	// voteDelays is reused for each block.
@@ -88,19 +93,21 @@ func (m *loadMonitor) handleFinalized(batch *ledger.Batch, result *ledger.Result
 			m.credits.RecordBallot(int(body.GetValidator()), body.GetSequence(), body.GetCredit(), now)
 		}
 	}
+	ingresses := make([]int, 0, len(batch.Attempts))
 	for _, attempt := range batch.Attempts {
-		if attempt.Attempt.GetEncoding().GetPackedSize() >= load.MinLargeBundleBytes &&
-			attempt.Ingress < len(m.config.Log.Validators) {
+		if attempt.Ingress >= len(m.config.Log.Validators) {
+			continue
+		}
+		ingresses = append(ingresses, attempt.Ingress)
+		if attempt.Attempt.GetEncoding().GetPackedSize() >= load.MinLargeBundleBytes {
 			m.largeAttemptTimes[attempt.Ingress] = now
 		}
 	}
-
-	m.recordProposals(result, now)
+	m.controller.RecordAttempts(ingresses, m.recordProposals(result, now))
 }
 
-// recordProposals takes the proposals that a block has stored, dropped or decided.
-func (m *loadMonitor) recordProposals(result *ledger.Result, now time.Duration) {
-	var storedClients []string
+// recordProposals takes the proposals that a block has stored, dropped or decided, and returns the clients of the first.
+func (m *loadMonitor) recordProposals(result *ledger.Result, now time.Duration) (storedClients []string) {
 	decidedClients := make([]string, 0, len(result.Entries))
 	clear(m.voteDelays)
 	for _, id := range result.Available {
@@ -134,8 +141,8 @@ func (m *loadMonitor) recordProposals(result *ledger.Result, now time.Duration) 
 			m.sample.VoteDelays = append(m.sample.VoteDelays, voteDelay)
 		}
 	}
-	m.controller.RecordStorage(storedClients)
 	m.controller.RecordBlock(m.pending.takeChanges(), decidedClients)
+	return storedClients
 }
 
 func (m *loadMonitor) addPending(attempt *ledger.Attempt) {
@@ -200,6 +207,12 @@ func (m *loadMonitor) updateLimits() {
 		m.config.Outbox.RequestHeartbeat()
 	}
 	m.updateHint(sample, status.StorageDelay)
+	if m.refusalCount += status.RefusalCount; status.RefusalCount > 0 && now >= m.nextRefusalLogAt {
+		m.config.Logger.Info("submissions were refused because of the load", "count", m.refusalCount,
+			"last_error", status.LastRefusal, "pending", sample.PendingCount, "own_credit", credit.GetMaxPending(),
+			"cluster_credit", m.evaluateCredits(), "free_slots", m.config.Voter.CountFreeSlots())
+		m.refusalCount, m.nextRefusalLogAt = 0, now+refusalLogInterval
+	}
 }
 
 func (m *loadMonitor) updateDistances() {
@@ -226,8 +239,7 @@ func (m *loadMonitor) buildConditions(sample load.Sample) load.Conditions {
 			),
 			IngressCount: len(m.largeAttemptTimes),
 		},
-		IngressCount: len(m.credits.ListStorageDelays()),
-		RoundTrip:    m.roundTrip, StallTime: m.config.Finalized.GetStallDuration(), JudgeTime: sample.JudgeTime,
+		RoundTrip: m.roundTrip, StallTime: m.config.Finalized.GetStallDuration(), JudgeTime: sample.JudgeTime,
 		StoragePause: m.storagePause, DecisionPause: m.decisionPause,
 		StorageDelay:        m.credits.GetConfirmedStorageDelay(m.config.Log.ByzantineCount),
 		IsUnavailable:       m.config.CheckReadiness() != nil && m.config.Finalized.GetCheckpoint().GetLogSize() > 0,

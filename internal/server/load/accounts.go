@@ -77,6 +77,23 @@ func (a *account) computeScore(weight int) float64 {
 	return score * (1 - usualDiscount*usualFraction)
 }
 
+// isSteady reports whether the client sends about as much as before an overload.
+func (a *account) isSteady() bool { return float64(a.countServed()) <= 2*a.usualCount }
+
+// classifyClient returns classRegular beside slow judges, whose time exceeds that of any queue.
+func (c *Controller) classifyClient(client *account) permitClass {
+	switch {
+	case c.hasSlowJudges || client.getPriority() > 0:
+		return classRegular
+	case c.hasPriorityGroup: // The first proposal of such a group must already find short queues.
+		return classBelowPriority
+	case c.hasSteadyClients && c.recoveryTime <= 0 && !client.isSteady():
+		return classSurge
+	default:
+		return classRegular
+	}
+}
+
 func (a *account) recordCost(cost int) {
 	if a.extraCost += (float64(cost-1) - a.extraCost) / 4; a.group != nil {
 		a.group.recordCost(cost)
@@ -104,10 +121,12 @@ func (a *account) computeRank() rank {
 	return rank{a.group.Priority, a.group.computeScore(a.group.Weight), score}
 }
 
-func (r rank) precedes(other rank) bool {
+func (r rank) compare(other rank) int {
 	return cmp.Or(other.priority-r.priority, cmp.Compare(r.groupScore, other.groupScore),
-		cmp.Compare(r.clientScore, other.clientScore)) < 0
+		cmp.Compare(r.clientScore, other.clientScore))
 }
+
+func (r rank) precedes(other rank) bool { return r.compare(other) < 0 }
 
 func (c *Controller) getAccount(client string) *account {
 	found := c.clients[client]
@@ -192,11 +211,13 @@ func (c *Controller) RecordBlock(changes []PendingChange, decidedClients []strin
 	}
 }
 
-// RecordStorage charges the rate limits for the clients of the proposals that one finalized block has made available.
-func (c *Controller) RecordStorage(clients []string) {
+// RecordAttempts takes the ingress of each attempt that one finalized block has ordered, and the client of each
+// proposal that it has made available.
+func (c *Controller) RecordAttempts(ingresses []int, storedClients []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, name := range clients {
+	c.window.recordAttempts(ingresses, c.config.GetElapsed())
+	for _, name := range storedClients {
 		if charged := c.groupsByClient[name]; charged != nil {
 			charged.recordStorage()
 		}
@@ -212,8 +233,7 @@ func (c *Controller) decayUsage(isOverloaded bool) {
 		} else {
 			client.usualCount += (float64(client.countServed()) - client.usualCount) / 3
 		}
-		if usualSum += client.usualCount; float64(client.countServed()) <= 2*client.usualCount &&
-			client.refusalCount == 0 {
+		if usualSum += client.usualCount; client.isSteady() && client.refusalCount == 0 {
 			steadySum += client.usualCount
 		}
 		c.addUsage(

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-const blockInterval = 5 * time.Millisecond
+const blockInterval, maxOrderingDelay = 5 * time.Millisecond, 50 * time.Millisecond
 
 // clusterModel connects the controllers of several ingresses to one queue with a fixed capacity. A proposal is stored
 // half of baseDelay after its start, then passes the queue, which no storage delay shows, and then awaits its judges
@@ -27,6 +27,7 @@ type clusterModel struct {
 
 	events                      modelEvents
 	changes                     []PendingChange
+	ordered                     []int
 	stored, decided             []string
 	storagePause, decisionPause time.Duration
 	statuses                    []Status
@@ -36,9 +37,10 @@ type clusterModel struct {
 
 // modelResult describes the proposals of one team that were decided or refused during one call of run.
 type modelResult struct {
-	latencies    []time.Duration
-	refusedCount int
-	maxWait      time.Duration
+	latencies     []time.Duration
+	refusedCount  int
+	refusalDelays []time.Duration
+	maxWait       time.Duration
 }
 
 func (r *modelResult) getPercentile(percent int) time.Duration {
@@ -105,6 +107,10 @@ func (m *clusterModel) submit(team, client string, ingress int, evaluationBytes 
 		m.pendingCount--
 		m.getResult(team).latencies = append(m.getResult(team).latencies, m.now-submittedAt)
 	}
+	refuse := func() {
+		result := m.getResult(team)
+		result.refusedCount, result.refusalDelays = result.refusedCount+1, append(result.refusalDelays, m.now-submittedAt)
+	}
 	store := func() {
 		m.changes, m.stored = append(m.changes, PendingChange{Client: client, Count: 1}), append(m.stored, client)
 		permit.RecordStorage()
@@ -123,16 +129,17 @@ func (m *clusterModel) submit(team, client string, ingress int, evaluationBytes 
 	if err == nil {
 		permit, err = controller.AcquirePermit(client, 0, NoTimeout, func(err error) {
 			if err != nil {
-				m.getResult(team).refusedCount++
+				refuse()
 				return
 			}
 			m.getResult(team).maxWait = max(m.getResult(team).maxWait, m.now-submittedAt)
 			m.runAfter(0, func() { permit.FinishPreparation(evaluationBytes) })
+			m.runAfter(min(m.baseDelay/4, maxOrderingDelay+3*m.roundTrip), func() { m.ordered = append(m.ordered, ingress) })
 			m.runAfter(m.baseDelay/2, store)
 		})
 	}
 	if err != nil {
-		m.getResult(team).refusedCount++
+		refuse()
 	}
 }
 
@@ -179,16 +186,15 @@ func (m *clusterModel) finalizeBlock() {
 		m.decisionPause = 0
 	}
 	for _, controller := range m.controllers {
-		controller.RecordStorage(m.stored)
+		controller.RecordAttempts(m.ordered, m.stored)
 		controller.RecordBlock(m.changes, m.decided)
 	}
-	m.changes, m.stored, m.decided = nil, nil, nil
+	m.changes, m.ordered, m.stored, m.decided = nil, nil, nil, nil
 }
 
 func (m *clusterModel) updateControllers() {
 	conditions := Conditions{
 		MaxPending:          m.maxPending,
-		IngressCount:        len(m.controllers),
 		JudgeTime:           min(m.judgeTime, m.now/2),
 		RoundTrip:           m.roundTrip,
 		StallTime:           m.now - m.lastBlockAt,

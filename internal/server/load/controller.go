@@ -59,8 +59,6 @@ type Conditions struct {
 	// MaxOwn, if not 0, is the ledger's limit on this validator's undecided submissions.
 	MaxOwn    int
 	Transfers TransferLimits
-	// IngressCount is the number of active ingresses.
-	IngressCount int
 	// RoundTrip is the network's round-trip time to the farthest member of the nearest quorum, or 0.
 	RoundTrip time.Duration
 	// StallTime is the time since the last block.
@@ -84,6 +82,9 @@ type Status struct {
 	IsOverloaded bool
 	// NeedsBlocks means that permits wait, and only further blocks can show whether the ordering is the cause.
 	NeedsBlocks bool
+	// RefusalCount counts the refusals since the last update, and LastRefusal is the error of one of them.
+	RefusalCount int
+	LastRefusal  error
 }
 
 // ControllerConfig describes the validator's resources.
@@ -126,22 +127,29 @@ type Controller struct {
 	// hasSteadyClients means that most of the load from before an overload continues unchanged, so others have caused
 	// it.
 	hasSteadyClients bool
+	// hasPriorityGroup means that a group with clients has a priority.
+	hasPriorityGroup bool
+	// hasSlowJudges means that the judges' time would hide the cluster's queues, so permits end at their storage.
+	hasSlowJudges bool
 
 	// These are oldest first.
 	waiting, started []*Permit
+	// overtakenUntil is the latest arrival of a permit that has started.
+	overtakenUntil time.Duration
 	// maxWaitingCount bounds the permits that wait ahead of a new one.
 	maxWaitingCount int
 	// overloadTime is what remains of stateTimeout since the queue was last too long.
 	overloadTime time.Duration
 	// refusedScore is the mean score of the recent refusals for a full queue.
 	refusedScore float64
+	// These are those of the next Status.
+	refusalCount int
+	lastRefusal  error
 	// recoveryTime is what remains of recoveryTimeout.
 	recoveryTime time.Duration
 
-	window window
-	load   int
-	// fullAt is the last time at which a permit waited for the window.
-	fullAt    time.Duration
+	window    window
+	load      int
 	storage   storageMonitor
 	transfers transferWindow
 }
@@ -151,8 +159,10 @@ func NewController(config ControllerConfig) *Controller {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
 	c := &Controller{
 		config: config, maxPreparingCount: max(config.CoreCount, 2), clients: map[string]*account{},
-		updatedAt: config.GetElapsed(), fullAt: -1,
-		window:    window{validatorCount: config.ValidatorCount, coreCount: config.CoreCount},
+		updatedAt: config.GetElapsed(),
+		window: window{
+			validatorCount: config.ValidatorCount, coreCount: config.CoreCount, attemptTimes: map[int]time.Duration{},
+		},
 		transfers: transferWindow{random: rand.New(rand.NewPCG(config.Seed, 0))},
 	}
 	// The replica can become ready before the first update.
@@ -180,12 +190,13 @@ func (c *Controller) Update(conditions Conditions) Status {
 	c.updateOverload(longestWait, interval)
 	longestUnstored := c.storage.update(c.started, now, interval)
 	// Full CPUs lengthen the judges' calls too, but no more than the storage.
-	c.window.hasSlowJudges = conditions.JudgeTime > max(maxQuickJudgeTime, 2*max(c.storage.delay, longestUnstored))
+	c.hasSlowJudges = conditions.JudgeTime > max(maxQuickJudgeTime, 2*max(c.storage.delay, longestUnstored))
 	sample := windowSample{
-		Conditions: conditions, interval: interval, hasQueue: hasQueue, isOverloaded: c.isOverloaded(),
+		Conditions: conditions, now: now, interval: interval, hasQueue: hasQueue,
+		hasSlowJudges: c.hasSlowJudges, isStrict: c.hasPriorityGroup && !c.hasSlowJudges,
 		pauseTime: conditions.StoragePause, clusterDelay: conditions.StorageDelay,
 	}
-	if !c.window.hasSlowJudges { // The votes take about as many rounds as the storage.
+	if !c.hasSlowJudges { // The votes take about as many rounds as the storage.
 		sample.pauseTime, sample.clusterDelay = conditions.DecisionPause, 2*conditions.StorageDelay
 	}
 	sample.oldestAge = c.expireStarted(now)
@@ -193,30 +204,33 @@ func (c *Controller) Update(conditions Conditions) Status {
 	if !c.isOverloaded() && (conditions.IsUnavailable || min(conditions.StallTime, sample.oldestAge) >= minStallTime) {
 		c.recoveryTime = recoveryTimeout
 	}
-	c.window.hasSteadyClients = c.hasSteadyClients && c.recoveryTime <= 0
 	c.window.update(sample)
 
 	switch {
-	case c.storage.isStalled(min(longestUnstored, sample.oldestAge), c.window.baseDelay):
+	case c.storage.isStalled(min(longestUnstored, sample.oldestAge), c.window.delays.base):
 		c.maxWaitingCount = 0
 	case c.isOverloaded():
 		c.maxWaitingCount = max(int(c.storage.rate*overloadQueueTime.Seconds()), minWaitingCount)
 	default:
 		c.maxWaitingCount = maxBurstWaitingCount
 	}
-	return Status{
+	status := Status{
 		StorageDelay: c.storage.getDelay(longestUnstored), IsOverloaded: c.isOverloaded(),
-		NeedsBlocks: c.window.isLimiting() && sample.oldestAge > minPauseTime,
+		NeedsBlocks:  c.window.isLimiting() && sample.oldestAge > minPauseTime,
+		RefusalCount: c.refusalCount, LastRefusal: c.lastRefusal,
 	}
+	c.refusalCount, c.lastRefusal = 0, nil
+	return status
 }
 
 // expireStarted releases the stored permits that the window no longer holds, and returns the age of the oldest small
 // one that remains.
 func (c *Controller) expireStarted(now time.Duration) (oldestAge time.Duration) {
-	holdTime := c.window.getHoldTime()
+	holdTime := c.window.delays.getHoldTime()
 	c.started = slices.DeleteFunc(c.started, func(permit *Permit) bool {
 		switch age := now - permit.startedAt; {
-		case permit.state == permitStored && c.window.hasSlowJudges:
+		case permit.state == permitStored && c.hasSlowJudges:
+			c.window.ended.addAmount(permit.cost, now)
 			permit.setState(permitReleased)
 		case permit.state == permitStored && age > holdTime:
 			permit.endAfter(age)
@@ -260,12 +274,13 @@ func (c *Controller) checkAdmission(
 		err = cmp.Or(c.checkQueue(client, maxWaitingCount), c.checkTimeout(timeout))
 	}
 	if err != nil {
-		c.recordRefusal(own)
+		c.recordRefusal(own, err)
 	}
 	return err
 }
 
-func (c *Controller) recordRefusal(client *account) {
+func (c *Controller) recordRefusal(client *account, err error) {
+	c.refusalCount, c.lastRefusal = c.refusalCount+1, err
 	if client.refusalCount < 2*maxBacklogCount { // The penalty then ends within seconds of a flood.
 		c.addUsage(client, usage{refusalCount: 1})
 	}

@@ -29,7 +29,10 @@ func newControllerHarness(t *testing.T, minStarted, maxStarted, maxWaiting int) 
 	h.Controller = NewController(ControllerConfig{
 		MemoryBytes: smallestMemoryBytes, CoreCount: 4, ValidatorCount: 4, GetElapsed: func() time.Duration { return h.now },
 	})
-	h.window.minSize, h.window.size, h.maxWaitingCount = float64(minStarted), float64(maxStarted), maxWaiting
+	// The time stands still, so the window keeps the size maxStarted until a permit ends.
+	h.window.minSize, h.maxWaitingCount = minStarted, maxWaiting
+	h.window.ended.addAmount(maxStarted-max(minStarted/incrementDivisor, 1), h.now)
+	h.window.startLimiting()
 	return h
 }
 
@@ -113,8 +116,8 @@ func TestBlockedPreparationsOfOneClientLeaveACore(t *testing.T) {
 }
 
 func TestPermitThatCannotFinishInTimeStartsOnlyInANearlyEmptyWindow(t *testing.T) {
-	h := newControllerHarness(t, 2, 4, 8)
-	h.overloadTime, h.window.delay = stateTimeout, time.Second
+	h := newControllerHarness(t, 4, 4, 8)
+	h.overloadTime, h.window.delays.recent = stateTimeout, time.Second
 	require.NoError(t, h.CheckSubmission("late", 0, tick))
 	h.offerPermits("flood", 5, 0)
 	h.requireStarted("flood", 4)

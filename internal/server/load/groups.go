@@ -79,7 +79,7 @@ func (c *Controller) SetGroups(limits []GroupLimits) {
 	for _, replaced := range c.groups {
 		previous[replaced.Name] = replaced
 	}
-	c.groups, c.groupsByClient, c.window.isStrict = nil, map[string]*group{}, false
+	c.groups, c.groupsByClient, c.hasPriorityGroup = nil, map[string]*group{}, false
 	for _, limit := range limits {
 		added := previous[limit.Name]
 		if added == nil || added.MaxRate != limit.MaxRate {
@@ -91,8 +91,7 @@ func (c *Controller) SetGroups(limits []GroupLimits) {
 		for _, client := range limit.Clients {
 			c.groupsByClient[client] = added
 		}
-		// The first proposal of such a group must already find short queues in the whole cluster.
-		c.window.isStrict = c.window.isStrict || limit.Priority > 0 && len(limit.Clients) > 0
+		c.hasPriorityGroup = c.hasPriorityGroup || limit.Priority > 0 && len(limit.Clients) > 0
 	}
 	for name, client := range c.clients {
 		if client.group = c.groupsByClient[name]; client.group != nil {

@@ -114,8 +114,10 @@ func TestPriorityGroupPassesTheLimitOfTheCredits(t *testing.T) {
 
 func TestPriorityGroupIsNotLimitedByTheWindowThatAFloodHasShrunk(t *testing.T) {
 	t.Parallel()
-	h := newControllerHarness(t, 1, 1, 100)
+	h := newControllerHarness(t, 12, 1, 100)
 	h.SetGroups([]GroupLimits{{Name: "oncall", Clients: []string{"incident"}, Weight: 1, Priority: 1}})
+	h.offerPermits("flood", 20, 0)
+	h.requireStarted("flood", 3)
 	h.offerPermits("incident", 20, 0)
-	h.requireStarted("incident", 1+priorityFactor)
+	h.requireStarted("incident", 20)
 }

@@ -46,8 +46,6 @@ type Permit struct {
 	cost       int
 	// largeBytes is the size of a large bundle, and chargedBytes the part of it that counts toward getMaxStartedBytes.
 	largeBytes, chargedBytes int64
-	// wasLimited means that it started from a queue that a full window had caused.
-	wasLimited bool
 	// preparedAt is the time of FinishPreparation.
 	arrivedAt, startedAt, preparedAt time.Duration
 	// deadline is the time at which the caller stops waiting, and waitDeadline that at which the permit does.
@@ -72,7 +70,7 @@ func (c *Controller) AcquirePermit(
 	permit := c.newPermit(client, bundleBytes, permitWaiting)
 	permit.onStart, permit.deadline = onStart, permit.arrivedAt+timeout
 	if permit.waitDeadline = permit.arrivedAt + maxBurstWaitTime; c.isOverloaded() {
-		permit.waitDeadline = permit.arrivedAt + max(overloadWaitTime*3/4, c.window.delay)
+		permit.waitDeadline = permit.arrivedAt + max(overloadWaitTime*3/4, c.window.delays.recent)
 	}
 	c.waiting = append(c.waiting, permit)
 	return permit, nil
@@ -86,8 +84,9 @@ func (c *Controller) AcquirePreparedPermit(client string) (*Permit, error) {
 	if err := c.checkPending(client, 0); err != nil {
 		return nil, err
 	}
-	maxCount := int(c.window.size)
+	maxCount := c.window.computeSize(c.classifyClient(c.getAccount(client)), c.config.GetElapsed())
 	if c.total.countStarted() >= maxCount && c.sumCapped(c.getAccount(client), (*usage).countStarted) >= maxCount {
+		c.window.startLimiting()
 		return nil, &OverloadError{RetryAfter: minRetryDelay, Cause: fmt.Sprintf(
 			"%d bundles may await storage, and client %q has its share", maxCount, client)}
 	}
@@ -179,7 +178,7 @@ func (p *Permit) RecordStorage() {
 	}
 	now := c.config.GetElapsed()
 	c.storage.recordPermit(p, now)
-	if p.largeBytes > 0 || c.window.hasSlowJudges {
+	if p.largeBytes > 0 || c.hasSlowJudges {
 		p.endAfter(now - p.startedAt)
 	} else {
 		p.setState(permitStored)
@@ -203,7 +202,7 @@ func (p *Permit) end(isDecided bool) {
 	case p.state == permitWaiting:
 		c.removeWaiting(p)
 	case p.state == permitStored && isDecided,
-		p.state == permitUnstored && (p.largeBytes > 0 || age > c.window.getMaxDelay()):
+		p.state == permitUnstored && (p.largeBytes > 0 || age > c.window.delays.getTarget(classRegular)):
 		p.endAfter(age)
 	}
 	p.setState(permitReleased)
@@ -220,7 +219,7 @@ func (p *Permit) endAfter(delay time.Duration) {
 			p.startedAt+delay,
 		)
 	} else {
-		c.window.recordPermit(delay, p.cost, p.wasLimited)
+		c.window.recordPermit(delay, p.cost, p.startedAt+delay)
 	}
 	p.setState(permitReleased)
 }

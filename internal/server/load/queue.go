@@ -13,12 +13,16 @@ const (
 	// An overload begins when a permit has waited for overloadWaitTime.
 	// The queue then holds what the ingress stores in overloadQueueTime.
 	overloadWaitTime, overloadQueueTime, minWaitingCount = time.Second, 250 * time.Millisecond, 4
+	// It also begins when the queue holds more than the work of maxSurplusWaitTime.
+	maxSurplusWaitTime = 1500 * time.Millisecond
 	// For recoveryTimeout after an outage or a stall of minStallTime, the queue keeps the clients' backlog.
 	// If it were refused, the cluster would idle while they back off.
 	minStallTime, recoveryTimeout = 500 * time.Millisecond, 8 * time.Second
 	// Scores are similar up to the ratio similarScoreFactor. From lowScoreFactor on, the lower one passes a full
 	// window.
 	similarScoreFactor, lowScoreFactor = 1.25, 4
+	// The fraction 1/reserveDivisor of the smallest window is kept for a better rank that waits for a core.
+	reserveDivisor = 4
 )
 
 func (c *Controller) isOverloaded() bool { return c.overloadTime > 0 }
@@ -31,7 +35,7 @@ func (c *Controller) updateOverload(longestWait, interval time.Duration) {
 		maxWait = interval / 2
 	case c.recoveryTime > 0:
 		maxWait = maxBurstWaitTime
-	case c.window.showsQueue() || !c.window.isLimiting(): // With an open window, the permits wait for cores.
+	case c.window.delays.showsQueue() || !c.window.isLimiting(): // With an open window, the permits wait for cores.
 		maxWait = overloadWaitTime
 	}
 	if c.overloadTime -= interval; longestWait > maxWait {
@@ -81,13 +85,13 @@ func (c *Controller) checkQueue(client string, maxCount int) error {
 // checkTimeout refuses a submission whose caller would probably be gone before the decision, unless the window is
 // nearly empty.
 func (c *Controller) checkTimeout(timeout time.Duration) error {
-	if !c.isOverloaded() || timeout >= c.window.delay || float64(c.load) < c.window.minSize {
+	if !c.isOverloaded() || timeout >= c.window.delays.recent || c.load < c.window.minSize {
 		return nil
 	}
 	return &OverloadError{
 		RetryAfter: maxRetryDelay,
 		Cause: fmt.Sprintf("the call times out in %v, and a decision needs %v",
-			timeout.Round(time.Millisecond), c.window.delay.Round(time.Millisecond)),
+			timeout.Round(time.Millisecond), c.window.delays.recent.Round(time.Millisecond)),
 	}
 }
 
@@ -99,13 +103,15 @@ func (c *Controller) removeWaiting(permit *Permit) {
 // expireWaiting refuses the permits that have waited too long, and returns the longest wait.
 // It leaves large bundles, whose retry would repeat a long upload.
 func (c *Controller) expireWaiting(now time.Duration) (longestWait time.Duration) {
+	c.expireSurplus(now)
 	c.waiting = slices.DeleteFunc(c.waiting, func(permit *Permit) bool {
 		if permit.largeBytes > 0 {
 			return false
 		}
 		longestWait = max(longestWait, now-permit.arrivedAt)
 		err := c.checkTimeout(permit.deadline - now)
-		if now >= permit.waitDeadline {
+		// A permit from before the overload would wait in vain while better ranks arrive.
+		if now >= permit.waitDeadline || c.isOverloaded() && c.overtakenUntil-permit.arrivedAt > overloadWaitTime {
 			err = &OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf(
 				"the submission of client %q has waited for %v",
 				permit.Client,
@@ -114,12 +120,34 @@ func (c *Controller) expireWaiting(now time.Duration) (longestWait time.Duration
 		}
 		if err != nil {
 			permit.setState(permitReleased)
-			c.recordRefusal(permit.account)
+			c.recordRefusal(permit.account, err)
 			permit.onStart(err)
 		}
 		return err != nil
 	})
 	return longestWait
+}
+
+// expireSurplus ends the wait of the permits that would not start within maxSurplusWaitTime, once the window has
+// stopped growing. Their refusal would otherwise come seconds later.
+func (c *Controller) expireSurplus(now time.Duration) {
+	delays := &c.window.delays
+	if c.recoveryTime > 0 || !c.window.isLimiting() || !delays.showsQueue() {
+		return
+	}
+	maxCount := max(c.window.computeSize(classRegular, now), c.load) * int(maxSurplusWaitTime) / int(delays.recent)
+	maxCount = max(maxCount, 2*minWaitingCount)
+	ordered := slices.DeleteFunc(slices.Clone(c.waiting), func(permit *Permit) bool { return permit.largeBytes > 0 })
+	if len(ordered) <= maxCount {
+		return
+	}
+	slices.SortStableFunc(ordered, func(a, b *Permit) int {
+		return a.account.computeRank().compare(b.account.computeRank())
+	})
+	for _, permit := range ordered[maxCount:] {
+		permit.waitDeadline = now
+	}
+	c.overloadTime = stateTimeout
 }
 
 func (c *Controller) startPermitsAndUnlock() {
@@ -132,8 +160,7 @@ func (c *Controller) startPermitsAndUnlock() {
 		c.removeWaiting(permit)
 		permit.setState(permitPreparing)
 		permit.startedAt = c.config.GetElapsed()
-		permit.wasLimited = permit.arrivedAt <= c.fullAt
-		c.started = append(c.started, permit)
+		c.started, c.overtakenUntil = append(c.started, permit), max(c.overtakenUntil, permit.arrivedAt)
 		permit.onStart(nil)
 	}
 }
@@ -141,16 +168,29 @@ func (c *Controller) startPermitsAndUnlock() {
 // selectPermit returns, of the permits that may start, the oldest of the client with the best rank, or nil.
 // No client gets the last core.
 func (c *Controller) selectPermit() *Permit {
-	var small, large candidate
-	bound := c.computeWorstStartingRank()
+	var small, large, blocked candidate
+	var bounds [classCount]*rank
 	for _, permit := range c.waiting {
 		current, client := candidate{permit, permit.account.computeRank()}, permit.account
+		class := c.classifyClient(client)
+		if bounds[class] == nil {
+			bounds[class] = new(c.computeWorstStartingRank(class))
+		}
 		switch {
-		case !current.rank.precedes(bound) || client.permitCounts[permitPreparing] >= c.maxPreparingCount-1:
+		case !current.rank.precedes(*bounds[class]):
+		case client.permitCounts[permitPreparing] >= c.maxPreparingCount-1:
+			blocked = blocked.selectBetter(current)
 		case permit.largeBytes == 0:
 			small = small.selectBetter(current)
 		case client.startedBytes+permit.chargedBytes <= c.getMaxClientBytes() && c.hasPendingMemory(client):
 			large = large.selectBetter(current)
+		}
+	}
+	// Permits end in batches. A client that waits only for its own preparations must not lose the space to worse ranks.
+	if blocked.permit != nil && small.permit != nil && blocked.rank.precedes(small.rank) {
+		class := c.classifyClient(small.permit.account)
+		if c.load+c.window.getMinSize(class)/reserveDivisor >= c.window.computeSize(class, c.config.GetElapsed()) {
+			small = candidate{}
 		}
 	}
 	// No smaller large bundle passes the best one, which could starve it.
@@ -182,21 +222,18 @@ func (c candidate) selectBetter(other candidate) candidate {
 // computeWorstStartingRank returns the rank that a permit must precede to start. A full window still starts those that
 // are far ahead of the others that wait or are refused, so that they do not wait at all. That ends as the window is
 // exceeded.
-func (c *Controller) computeWorstStartingRank() rank {
-	excess := float64(c.load) - c.window.size
+func (c *Controller) computeWorstStartingRank(class permitClass) rank {
+	size := c.window.computeSize(class, c.config.GetElapsed())
+	excess := c.load - size
 	if excess < 0 {
 		return rank{priority: -1}
 	}
-	c.fullAt = c.config.GetElapsed()
 	c.window.startLimiting()
-	if excess >= c.window.size+maxMinSize {
+	if excess >= size+maxMinSize {
 		return rank{priority: math.MaxInt32}
 	}
 	// A priority counts beside the permits that hold the window too, because the others may have been refused.
 	lowestPriority, sum := math.MaxInt32, 0.0
-	if excess < priorityFactor*c.window.minSize { // The window is so small only for the sake of such groups.
-		lowestPriority = 0
-	}
 	for _, permit := range c.started {
 		if permit.state != permitReleased {
 			lowestPriority = min(lowestPriority, permit.account.getPriority())
@@ -208,7 +245,7 @@ func (c *Controller) computeWorstStartingRank() rank {
 	for _, permit := range c.waiting {
 		sum += permit.account.computeRank().groupScore
 	}
-	stepCount := int(excess / max(c.window.minSize/2, 1))
+	stepCount := excess / max(c.window.getMinSize(class)/2, 1)
 	backlogScore := max(sum/float64(len(c.waiting)), c.refusedScore)
 	return rank{priority: lowestPriority, groupScore: math.Ldexp(backlogScore/lowScoreFactor, -stepCount)}
 }

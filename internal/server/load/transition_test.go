@@ -1,6 +1,7 @@
 package load
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -57,4 +58,36 @@ func TestFivefoldOverloadKeepsTheThroughput(t *testing.T) {
 			requireGoodput(t, m.run(20*time.Second, flood)["flood"], 20*test.minRate, test.maxLatency)
 		})
 	}
+}
+
+// New connections make the first decisions slow, and clients without a hint prefer a few ingresses.
+func TestIdleDistantClusterAdmitsItsPeakAtOnce(t *testing.T) {
+	t.Parallel()
+	m := newReferenceModel(900 * time.Millisecond)
+	m.roundTrip = 80 * time.Millisecond
+	for _, delayMs := range []time.Duration{900, 1500, 1400, 1400, 1200, 1100, 1000, 900, 900} {
+		m.baseDelay = delayMs * time.Millisecond
+		for range time.Second / blockInterval {
+			m.submit("peak", "busiest", 0, 0)
+			requireNoWait(t, m.run(blockInterval, modelLoad{team: "peak", rate: 1800, clientCount: 100})["peak"])
+		}
+	}
+}
+
+func requireNoWait(t *testing.T, result *modelResult) {
+	t.Helper()
+	if result.refusedCount > 0 || result.maxWait > blockInterval {
+		t.Fatalf("result: %v; expected no refusal and no wait", result)
+	}
+}
+
+func TestOnsetOfAFloodIsAnsweredPromptly(t *testing.T) {
+	t.Parallel()
+	m := newReferenceModel(150 * time.Millisecond)
+	result := m.run(6*time.Second, modelLoad{team: "flood", rate: 12_000, clientCount: 100})["flood"]
+	slices.Sort(result.refusalDelays)
+	if delay := result.refusalDelays[len(result.refusalDelays)*99/100]; delay > 2*time.Second {
+		t.Errorf("the refusals have a p99 of %v, expected at most 2s", delay)
+	}
+	requireGoodput(t, result, 6*3600, 2500*time.Millisecond)
 }
