@@ -5,7 +5,7 @@ import "time"
 const (
 	// minTrialInterval is how long a circuit stays open at first. The interval doubles with each failed trial, up to maxTrialInterval.
 	minTrialInterval, maxTrialInterval = 2 * time.Second, 32 * time.Second
-	// For refusalTimeout after an overload error, other ingresses are preferred, and a lookup precedes each upload.
+	// For refusalTimeout after an overload error, other ingresses are preferred, and a lookup precedes each scan and upload.
 	refusalTimeout = 10 * time.Second
 )
 
@@ -20,6 +20,9 @@ type breaker struct {
 	trialInterval time.Duration
 	// refusedAt is the time of the latest overload error. An admission does not clear it, so a liar gains nothing by admitting a few calls.
 	refusedAt time.Time
+	// Until sharedUntil, a new submission takes the latest refusal, which named sharedRetryDelay, without a request.
+	sharedUntil      time.Time
+	sharedRetryDelay time.Duration
 }
 
 func (b *breaker) isClosed() bool { return b.openUntil.IsZero() }

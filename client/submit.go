@@ -122,8 +122,14 @@ func (c *Client) submitRequest(ctx context.Context, request Request, detach bool
 	ingress := c.pool.acquireIngress(ctx)
 	s.ingress.Store(ingress)
 	defer s.releaseIngress()
+	isAdmitted := false
+	if c.pool.hasRefused(ingress) && !c.pool.calls.hasCall(s.proposalID) {
+		if ingress, isAdmitted, err = s.waitForAdmission(ctx, ingress); err != nil {
+			return s.proposalID, nil, err
+		}
+	}
 	deliverProposal := func(isRepeated bool) (*verify.Decision, error) {
-		s.needsLookup.Store(isRepeated || s.bundle.GetSize() > maxUnaskedUploadBytes || c.pool.hasRefused(ingress))
+		s.needsLookup.Store(isRepeated || s.bundle.GetSize() > maxUnaskedUploadBytes || !isAdmitted && c.pool.hasRefused(ingress))
 		delivery := operation[*verify.Decision]{
 			send: s.send, first: ingress, hedgeDelay: getHedgeDelay(s.bundle.GetSize()),
 			getDeadline: c.pool.getPhaseDeadline, rankEndpoint: c.pool.rankIngress, budget: c.pool.budget,

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -52,13 +53,19 @@ func (s *service) GetDecision(ctx context.Context, request *pb.GetDecisionReques
 	return s.findDecision(ctx, request, 0)
 }
 
+// noProposalID is the proposal_id of a client that asks only for the hint and the load.
+var noProposalID signing.Digest
+
 // adviseSubmitter tells a client whether an upload of its proposal is needed and would be admitted.
 func (s *service) adviseSubmitter(ctx context.Context, request *pb.GetDecisionRequest) (*pb.GetDecisionResponse, error) {
 	backend, _, err := getView(s.config)
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.findDecision(ctx, &pb.GetDecisionRequest{Selector: request.GetSelector()}, 0)
+	response := &pb.GetDecisionResponse{}
+	if !bytes.Equal(request.GetProposalId(), noProposalID[:]) { // That answer does not wait for the loop.
+		response, err = s.findDecision(ctx, &pb.GetDecisionRequest{Selector: request.GetSelector()}, 0)
+	}
 	if connect.CodeOf(err) == connect.CodeInvalidArgument {
 		return nil, err
 	} else if err != nil { // An upload is always safe, and Submit reports a lasting error.
