@@ -31,7 +31,10 @@ type Loop struct {
 
 	mutex  sync.Mutex
 	posted [LaneBulk + 1][]func()
-	wakeup chan struct{}
+	// completed holds the completions of LaneBulk. They get up to three quarters of each batch. Otherwise a verdict
+	// would wait for the whole backlog of messages again after each job on its bundle, and after its judge call.
+	completed []func()
+	wakeup    chan struct{}
 	// firstPostedAt is the time of the first callback in posted.
 	firstPostedAt [LaneBulk + 1]time.Duration
 
@@ -88,6 +91,22 @@ func (l *Loop) Post(lane Lane, callback func()) {
 	}
 	l.posted[lane] = append(l.posted[lane], callback)
 	l.mutex.Unlock()
+	l.wakeLoop()
+}
+
+// PostCompletion is Post for the result of work that the loop has started. It overtakes the other callbacks of LaneBulk.
+func (l *Loop) PostCompletion(lane Lane, done func()) {
+	if lane == LaneOrdering || l.isStopped.Load() {
+		l.Post(lane, done)
+		return
+	}
+	l.mutex.Lock()
+	l.completed = append(l.completed, done)
+	l.mutex.Unlock()
+	l.wakeLoop()
+}
+
+func (l *Loop) wakeLoop() {
 	select {
 	case l.wakeup <- struct{}{}:
 	default:
@@ -115,7 +134,7 @@ func (l *Loop) run() {
 	alarm := time.NewTimer(0)
 	defer alarm.Stop()
 	var alarmTimer *timer
-	var ordering, bulk, remainingBulk []func()
+	var ordering, completed, remainingCompleted, bulk, remainingBulk []func()
 	var wokenAt time.Duration
 	for !l.isStopped.Load() {
 		now := l.GetElapsed()
@@ -127,15 +146,21 @@ func (l *Loop) run() {
 			bulk, l.posted[LaneBulk] = l.posted[LaneBulk], bulk[:0]
 			remainingBulk = bulk
 		}
+		if len(remainingCompleted) == 0 {
+			completed, l.completed = l.completed, completed[:0]
+			remainingCompleted = completed
+		}
 		l.mutex.Unlock()
 
 		// Messages precede timers, so that a delayed loop sees a message before the timeout that it prevents.
 		l.runCallbacks(ordering)
 		l.runExpiredTimers()
-		if len(remainingBulk) > 0 {
-			batchSize := min(len(remainingBulk), maxBulkBatch)
-			l.runCallbacks(remainingBulk[:batchSize])
-			remainingBulk = remainingBulk[batchSize:]
+		if len(remainingCompleted)+len(remainingBulk) > 0 {
+			completedCount := min(len(remainingCompleted), maxBulkBatch-min(len(remainingBulk), maxBulkBatch/4))
+			bulkCount := min(len(remainingBulk), maxBulkBatch-completedCount)
+			l.runCallbacks(remainingCompleted[:completedCount])
+			l.runCallbacks(remainingBulk[:bulkCount])
+			remainingCompleted, remainingBulk = remainingCompleted[completedCount:], remainingBulk[bulkCount:]
 			continue
 		}
 

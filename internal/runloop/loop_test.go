@@ -54,6 +54,36 @@ func TestOrderingCallbackOvertakesABulkBacklog(t *testing.T) {
 	})
 }
 
+func TestCompletionsOvertakeABulkBacklogWithoutStarvingIt(t *testing.T) {
+	t.Parallel()
+	runWithLoop(t, func(t *testing.T, loop *Loop) {
+		const backlogCount = 1000
+		bulkCount, bulkCountAtCompletion := 0, -1
+		var repost func()
+		repost = func() {
+			if bulkCount < backlogCount {
+				loop.PostCompletion(LaneBulk, repost)
+			}
+		}
+		loop.Post(LaneOrdering, func() {
+			loop.Post(LaneBulk, func() {
+				loop.PostCompletion(LaneBulk, func() { bulkCountAtCompletion = bulkCount })
+				for range 2 * maxBulkBatch {
+					repost()
+				}
+			})
+			for range backlogCount {
+				loop.Post(LaneBulk, func() { bulkCount++ })
+			}
+		})
+		synctest.Wait()
+		if bulkCount != backlogCount || bulkCountAtCompletion < 0 || bulkCountAtCompletion > maxBulkBatch {
+			t.Errorf("the completion ran after %d of %d bulk callbacks, expected at most %d of %d",
+				bulkCountAtCompletion, bulkCount, maxBulkBatch, backlogCount)
+		}
+	})
+}
+
 func TestEndlessOrderingCallbacksAndTimersDoNotStarveBulk(t *testing.T) {
 	runWithLoop(t, func(t *testing.T, loop *Loop) {
 		var repost, rearm func()

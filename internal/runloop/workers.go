@@ -57,7 +57,7 @@ func (p *workerPool) runWorker() {
 		}
 		j.work()
 		if j.done != nil {
-			p.loop.Post(j.getLane(), j.done)
+			p.loop.PostCompletion(j.getLane(), j.done)
 		}
 		// Without a yield, a backlog of bulk jobs holds every core until the runtime preempts after 10 ms.
 		if hasBacklog && j.pool != PoolOrdering {

@@ -42,6 +42,8 @@ type resourceModel struct {
 	cpuFactor, networkFactor float64
 	// evidenceBytesPerSecond, if not 0, limits the evidence messages that the node receives.
 	evidenceBytesPerSecond int
+	// bundleTime, if not 0, is the time that the node needs for each bundle. Later evidence messages wait for it.
+	bundleTime time.Duration
 }
 
 // sharedResource serves the requests of each lane in order. The ordering lane preempts the bulk lane.
@@ -101,6 +103,13 @@ func (p *process) chargeTransmission(receiver *process, lane runloop.Lane, messa
 		}
 		return link.reserveTime(p.now, lane, time.Duration(proto.Size(message))*time.Second/time.Duration(receiver.resources.evidenceBytesPerSecond)), false
 	}
+	if link := &receiver.usage.evidenceLink; receiver.resources.bundleTime > 0 && message.GetEvidence() != nil {
+		cost := time.Duration(countBundles(message.GetEvidence())) * receiver.resources.bundleTime
+		if link.busyUntil[lane] > p.now+maxLinkBacklog {
+			return 0, true
+		}
+		return link.reserveTime(p.now, lane, cost), false
+	}
 	if p.resources == (resourceModel{}) {
 		return 0, false
 	}
@@ -112,6 +121,14 @@ func (p *process) chargeTransmission(receiver *process, lane runloop.Lane, messa
 	p.chargeWorkers(lane, messageCost)
 	cost := time.Duration(float64(size) * p.resources.networkFactor / linkBytesPerSecond * float64(time.Second))
 	return max(p.usage.uplink.reserveTime(p.now, lane, cost), receiver.usage.downlink.reserveTime(p.now, lane, cost)), false
+}
+
+func countBundles(message *pb.EvidenceMessage) int {
+	count := min(len(message.GetPullResponse().GetPacked()), 1)
+	for _, push := range message.GetPushBatch().GetPushes() {
+		count += min(len(push.GetPacked()), 1)
+	}
+	return count
 }
 
 // chargeReception charges for a message whether or not the replica then discards it.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
@@ -78,51 +79,96 @@ func (s *unevenJudges) computeJudgeTime(r *request) time.Duration {
 	return 0
 }
 
+// unevenResult describes the commits of a load. An overhead is the latency beyond the judges' time.
+type unevenResult struct {
+	p50Overhead, p99Overhead, p50Latency, p99Latency time.Duration
+	// slowShare has an overhead of over a second, and widerShare had more calls than a panel.
+	slowShare, widerShare, callsPerCommit float64
+	// finalBacklog is the longest backlog of bundles at the end of the load.
+	finalBacklog time.Duration
+}
+
+// measureLoad gives overloadedCount validators the capacity for 70% of their share of the bundles.
+func (s *unevenJudges) measureLoad(interval, duration time.Duration, overloadedCount int) (result unevenResult) {
+	const ingressCount, panelSize = 8, 32
+	s.durabilityCheckRate = 0
+	s.createCluster(loadShippedCommittee("healthy"))
+	for _, n := range s.nodes {
+		n.editConfig = s.editConfig
+	}
+	s.startNodes()
+	s.runFor(time.Second)
+	followers, submittedAt := s.listOthers([]*node{s.getLeader(s.getTerm())}), map[*request]time.Duration{}
+	s.random.Shuffle(len(followers), func(a, b int) { followers[a], followers[b] = followers[b], followers[a] })
+	for _, n := range followers[ingressCount:][:overloadedCount] {
+		n.resources.bundleTime = 2 * interval * 10 / 7
+	}
+	for number := range int(duration / interval) {
+		options := requestOptions{isBorderline: true, ingress: followers[number%ingressCount], hedgeDelay: time.Minute}
+		submittedAt[s.submit(options)] = s.now
+		s.runFor(interval)
+	}
+	for _, n := range s.nodes {
+		result.finalBacklog = max(result.finalBacklog, n.process.usage.evidenceLink.busyUntil[runloop.LaneBulk]-s.now)
+	}
+	s.runUntilAnswered()
+	var overheads, latencies []time.Duration
+	for _, r := range s.requests {
+		if r.receipt.GetEntry().GetDecision().GetOutcome() != pb.Outcome_OUTCOME_COMMITTED {
+			continue
+		}
+		latency, callCount := r.decidedAt-submittedAt[r], 0
+		for _, call := range s.calls[r] {
+			if call.latency > 0 {
+				callCount++
+			}
+		}
+		overhead := latency - s.computeJudgeTime(r)
+		overheads, latencies = append(overheads, overhead), append(latencies, latency)
+		if result.callsPerCommit += float64(callCount); callCount > panelSize {
+			result.widerShare++
+		}
+		if overhead > time.Second {
+			result.slowShare++
+		}
+	}
+	slices.Sort(overheads)
+	slices.Sort(latencies)
+	count := len(overheads)
+	result.p50Overhead, result.p99Overhead = overheads[count/2], overheads[count*99/100]
+	result.p50Latency, result.p99Latency = latencies[count/2], latencies[count*99/100]
+	result.slowShare, result.widerShare = result.slowShare/float64(count), result.widerShare/float64(count)
+	result.callsPerCommit /= float64(count)
+	return result
+}
+
+func TestOverloadedValidatorsAreSparedBundlesBesideSlowJudges(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		const maxBacklog, maxCallCount = time.Second, 37
+		judges := &unevenJudges{s, 0, map[*request][]judgeCall{}}
+		result := judges.measureLoad(25*time.Millisecond, 6*time.Second, 5)
+		if t.Logf("%+v", result); result.finalBacklog > maxBacklog || result.callsPerCommit > maxCallCount {
+			s.failf("result is %+v, expected a backlog of at most %v and %d calls", result, maxBacklog, maxCallCount)
+		}
+	})
+}
+
 // BenchmarkUnevenJudges reports the latency beyond the judges' time as declog bench defines it, without CPU limits.
 func BenchmarkUnevenJudges(b *testing.B) {
-	const interval, duration, ingressCount = 10 * time.Millisecond, 20 * time.Second, 8
-	for _, rateLimitInterval := range []time.Duration{0, time.Minute} {
-		b.Run(fmt.Sprint("rate-limits=", rateLimitInterval), func(b *testing.B) {
-			s := &unevenJudges{newSimulation(*firstSeed), rateLimitInterval, map[*request][]judgeCall{}}
-			s.durabilityCheckRate = 0
-			s.createCluster(loadShippedCommittee("healthy"))
-			for _, n := range s.nodes {
-				n.editConfig = s.editConfig
-			}
-			s.startNodes()
-			s.runFor(time.Second)
-			ingresses, submittedAt := s.listOthers([]*node{s.getLeader(s.getTerm())}), map[*request]time.Duration{}
-			for number := range int(duration / interval) {
-				options := requestOptions{isBorderline: true, ingress: ingresses[number%ingressCount], hedgeDelay: time.Minute}
-				submittedAt[s.submit(options)] = s.now
-				s.runFor(interval)
-			}
-			s.runUntilAnswered()
-			var overheads []time.Duration
-			callCount, widenedCount := 0, 0
-			for _, r := range s.requests {
-				if r.receipt.GetEntry().GetDecision().GetOutcome() != pb.Outcome_OUTCOME_COMMITTED {
-					continue
-				}
-				overhead, count, lastStart := r.decidedAt-submittedAt[r]-s.computeJudgeTime(r), 0, time.Duration(0)
-				for _, call := range s.calls[r] {
-					if call.latency > 0 {
-						count, lastStart = count+1, max(lastStart, call.startedAt-submittedAt[r])
-					}
-				}
-				if overheads, callCount = append(overheads, overhead), callCount+count; count > 32 {
-					widenedCount++
-				}
-				if overhead > 500*time.Millisecond && testing.Verbose() {
-					fmt.Printf("submitted at %v: overhead %v, judge time %v, %d calls, the last after %v\n",
-						submittedAt[r], overhead, s.computeJudgeTime(r), count, lastStart)
-				}
-			}
-			slices.Sort(overheads)
-			b.ReportMetric(float64(overheads[len(overheads)/2].Milliseconds()), "p50-ms")
-			b.ReportMetric(float64(overheads[len(overheads)*99/100].Milliseconds()), "p99-ms")
-			b.ReportMetric(float64(callCount)/float64(len(overheads)), "judge-calls")
-			b.ReportMetric(100*float64(widenedCount)/float64(len(overheads)), "%-wider")
+	for _, c := range []struct {
+		rateLimitInterval time.Duration
+		overloadedCount   int
+	}{{0, 0}, {time.Minute, 0}, {0, 3}, {0, 7}} {
+		b.Run(fmt.Sprint("rate-limits=", c.rateLimitInterval, "/overloaded=", c.overloadedCount), func(b *testing.B) {
+			s := &unevenJudges{newSimulation(*firstSeed), c.rateLimitInterval, map[*request][]judgeCall{}}
+			result := s.measureLoad(10*time.Millisecond, 20*time.Second, c.overloadedCount)
+			b.ReportMetric(float64(result.p50Overhead.Milliseconds()), "p50-ms")
+			b.ReportMetric(float64(result.p99Overhead.Milliseconds()), "p99-ms")
+			b.ReportMetric(float64(result.p50Latency.Milliseconds()), "p50-latency-ms")
+			b.ReportMetric(float64(result.p99Latency.Milliseconds()), "p99-latency-ms")
+			b.ReportMetric(100*result.slowShare, "%-over-1s")
+			b.ReportMetric(result.callsPerCommit, "judge-calls")
+			b.ReportMetric(100*result.widerShare, "%-wider")
 		})
 	}
 }

@@ -121,7 +121,7 @@ func DecodeAttempt(encoded []byte) (*pb.Attempt, AttemptBytes, error) {
 	attempt.Panel, attempt.StageIndex = attemptReader.ReadUint32(5), attemptReader.ReadUint32(6)
 	attempt.UndecidedAtMs, attempt.UndecidedSignature = int64(attemptReader.ReadUint64(7)), attemptReader.ReadBytes(8)
 	attempt.EvidenceSummary = attemptReader.ReadBytes(9)
-	attempt.ItemFingerprints = attemptReader.ReadBytes(10)
+	attempt.ItemFingerprints, attempt.SkippedMembers = attemptReader.ReadBytes(10), attemptReader.ReadBytes(12)
 
 	encodingReader := wire.NewReader(encodingBytes)
 	encoding.ShardRoot, encoding.PackedSize = encodingReader.ReadBytes(1), encodingReader.ReadUint64(2)

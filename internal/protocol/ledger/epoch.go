@@ -168,7 +168,7 @@ func (l *Ledger) delaysEpochEnd(drainMs int64) bool {
 func (l *Ledger) expectsVotes(p *proposal) bool {
 	outstanding := l.awaited
 	if p.canWiden() && p.widenAtMs == 0 { // No widening is due, so the stage waits for its members or for unresponsive validators.
-		outstanding = validatorset.NewRange(len(l.validators)).Subtract(l.awaited).Union(p.panel.Stages[p.stageIndex].Members)
+		outstanding = validatorset.NewRange(len(l.validators)).Subtract(l.awaited).Union(p.listAsked())
 	}
 	outstanding = outstanding.Subtract(p.votes.getAnswered())
 	if p.confirmAtMs != 0 {

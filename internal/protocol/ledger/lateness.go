@@ -161,7 +161,7 @@ func (l *Ledger) admitLateWidening(p *proposal, expected policy.Tally) bool {
 
 // scheduleWidening starts the timer once half of the validators that were asked last have voted. Its result is that of updateStage.
 func (l *Ledger) scheduleWidening(p *proposal, silent validatorset.Set) (irrelevantCount int) {
-	added := p.panel.Stages[p.stageIndex].Members
+	added := p.listAsked()
 	if p.widenedAtMs != 0 {
 		added = added.Subtract(p.panel.Stages[p.stageIndex-1].Members)
 	}

@@ -47,8 +47,29 @@ type PanelActivity struct {
 
 func (s *stage) canWiden() bool { return s.panel != nil && s.stageIndex < len(s.panel.Stages)-1 }
 
-func (s *stage) asksValidator(validator int) bool {
-	return s.panel == nil || s.panel.Stages[s.stageIndex].Members.Contains(validator)
+func (s *stage) asksValidator(validator int, attempt *pb.Attempt) bool {
+	return s.panel == nil ||
+		s.panel.Stages[s.stageIndex].Members.Contains(validator) && !s.listSkipped(attempt).Contains(validator)
+}
+
+// listSkipped returns the validators that the attempt's ingress has left out of the stage. That only withholds votes,
+// which completes no commit, and it ends as soon as the other members cannot decide the proposal or are late.
+func (s *stage) listSkipped(attempt *pb.Attempt) validatorset.Set {
+	if s.widenedAtMs != 0 || !s.canWiden() {
+		return validatorset.Set{}
+	}
+	return DecodeSkippedMembers(attempt)
+}
+
+// DecodeSkippedMembers returns the attempt's skipped_members, or the empty set if that is malformed.
+func DecodeSkippedMembers(attempt *pb.Attempt) validatorset.Set {
+	skipped, _ := validatorset.Decode(attempt.GetSkippedMembers(), validatorset.MaxValidators)
+	return skipped
+}
+
+// listAsked returns the validators that judge an available proposal with a panel.
+func (p *proposal) listAsked() validatorset.Set {
+	return p.panel.Stages[p.stageIndex].Members.Subtract(p.listSkipped(p.available.Header))
 }
 
 // GetPanel returns the panel of the attempt's proposal, or nil.
@@ -56,7 +77,7 @@ func (a *Attempt) GetPanel() *policy.Panel { return a.proposal.panel }
 
 // IsAskedOf reports whether the validator must obtain the bundle. The votes of the others count all the same.
 func (a *Attempt) IsAskedOf(validator int) bool {
-	return a.proposal.asksValidator(validator) || a.proposal.hasObjectionCheck()
+	return a.proposal.asksValidator(validator, a.Header) || a.proposal.hasObjectionCheck()
 }
 
 // FindPinnedPanel returns the panel number that a new attempt with this idempotency key inherits, if there is one.
@@ -89,24 +110,25 @@ func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount i
 	for p.canWiden() {
 		current, later := p.panel.Stages[p.stageIndex], rule.ListStages(p.panel)[p.stageIndex+1:]
 		mayCommit := func(stage *policy.Stage) bool { return rule.MayCommit(stage, expected) }
-		isReached, isExpected := rule.MayCommit(current, valid), mayCommit(current)
+		asked := p.listAsked()
+		isReached, isExpected := rule.MayCommit(current, valid), rule.MayCommit(current, limitOutstanding(expected, asked))
 		switch isDue := p.widenAtMs != 0 && p.widenAtMs <= l.steadyMs; {
 		case l.isPastJudgeTimeout(p):
 			l.widenProposal(p, len(p.panel.Stages)-1)
 		case isReached && !p.mayCommitWithoutSilentMembers(tally),
 			!isExpected && !slices.ContainsFunc(later, mayCommit) && rejecters.Count() <= votes.endorsedBy.Count() &&
-				rule.MayCommit(current, afterOutage):
+				rule.MayCommit(current, limitOutstanding(afterOutage, asked)):
 			// Every later stage would wait for the same validators: a slow lineage without a minimum, or unresponsive ones.
 			l.setWideningTimer(p, 0)
 			return 0
-		case isReached && !p.commitsWithMembers(tally, current):
+		case isReached && !p.commitsWithMembers(tally, asked):
 			// The commit awaits the dissent of validators that nobody has asked, so they cannot be late.
 			index := slices.IndexFunc(later, func(stage *policy.Stage) bool {
-				return p.commitsWithMembers(tally, stage)
+				return p.commitsWithMembers(tally, stage.Members)
 			})
 			l.widenProposal(p, min(p.stageIndex+1+max(index, 0), len(p.panel.Stages)-1))
 		case (isExpected || p.mayBeDecided(expected)) && (!isDue || !l.admitLateWidening(p, expected)):
-			return l.scheduleWidening(p, current.Members.Intersect(expected.Outstanding))
+			return l.scheduleWidening(p, asked.Intersect(expected.Outstanding))
 		default:
 			l.widenProposal(p, p.findNextStage(expected, isDue))
 		}
@@ -114,15 +136,20 @@ func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount i
 	return validatorset.MaxValidators
 }
 
+func limitOutstanding(tally policy.Tally, asked validatorset.Set) policy.Tally {
+	tally.Outstanding = tally.Outstanding.Intersect(asked)
+	return tally
+}
+
 // mayCommitWithoutSilentMembers reports whether endorsements from outside the proposal's stage would end the wait for the dissent of its members.
 func (p *proposal) mayCommitWithoutSilentMembers(tally policy.Tally) bool {
-	tally.Endorsers = tally.Endorsers.Union(tally.Outstanding.Subtract(p.panel.Stages[p.stageIndex].Members))
+	tally.Endorsers = tally.Endorsers.Union(tally.Outstanding.Subtract(p.listAsked()))
 	return p.domain.Rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
 }
 
-// commitsWithMembers reports whether the endorsements of the stage's outstanding members would commit the proposal.
-func (p *proposal) commitsWithMembers(tally policy.Tally, stage *policy.Stage) bool {
-	tally.Endorsers = tally.Endorsers.Union(tally.Outstanding.Intersect(stage.Members))
+// commitsWithMembers reports whether the endorsements of the outstanding members would commit the proposal.
+func (p *proposal) commitsWithMembers(tally policy.Tally, members validatorset.Set) bool {
+	tally.Endorsers = tally.Endorsers.Union(tally.Outstanding.Intersect(members))
 	return p.domain.Rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
 }
 
@@ -130,7 +157,7 @@ func (p *proposal) commitsWithMembers(tally policy.Tally, stage *policy.Stage) b
 // the attempt and, if isLate, without the silent members of the current one. If there is none, it returns the last.
 func (p *proposal) findNextStage(expected policy.Tally, isLate bool) int {
 	if expected.Outstanding = expected.Outstanding.Intersect(p.available.StoredBy); isLate {
-		expected.Outstanding = expected.Outstanding.Subtract(p.panel.Stages[p.stageIndex].Members)
+		expected.Outstanding = expected.Outstanding.Subtract(p.listAsked())
 	}
 	index := p.stageIndex + 1
 	for index < len(p.panel.Stages)-1 && !p.domain.Rule.MayCommit(p.panel.Stages[index], expected) {
@@ -142,8 +169,9 @@ func (p *proposal) findNextStage(expected policy.Tally, isLate bool) int {
 // mayBeDecided reports whether the outstanding members of the proposal's stage can complete a commit, or a likely refusal.
 func (p *proposal) mayBeDecided(expected policy.Tally) bool {
 	rule, current, rejectedBy := p.domain.Rule, p.panel.Stages[p.stageIndex], p.votes.getOrderedRejecters()
+	expected = limitOutstanding(expected, p.listAsked())
 	return rule.MayCommit(current, expected) || rejectedBy.Count() > p.votes.endorsedBy.Count() &&
-		rule.SumWeight(rejectedBy.Union(current.Members.Intersect(expected.Outstanding))) > rule.TotalWeight-rule.Threshold
+		rule.SumWeight(rejectedBy.Union(expected.Outstanding)) > rule.TotalWeight-rule.Threshold
 }
 
 // widenProposal restarts the judge timeout and the deadline, so that a slow lineage is heard in the new stage too.

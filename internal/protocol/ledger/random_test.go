@@ -52,6 +52,9 @@ func (r *randomLoad) queueRandomAttempt() {
 	}
 	r.panelNumber = uint32(len(r.history) % 9)
 	attempt := r.newAttempt(proposal, r.random.Int64N(7)*1_000)
+	if len(r.history)%3 == 0 {
+		attempt.SkippedMembers = validatorset.New(len(r.history)%16, len(r.history)%7).Encode()
+	}
 	if r.random.IntN(8) == 0 {
 		attempt = forgeAttempt(attempt)
 	}

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -19,5 +20,5 @@ func (r *record) findBundleHolders() validatorset.Set {
 	if r.panel == nil {
 		return r.fetch.holders
 	}
-	return r.fetch.holders.Intersect(r.panel.Members)
+	return r.fetch.holders.Intersect(r.panel.Members).Subtract(ledger.DecodeSkippedMembers(r.attempt))
 }

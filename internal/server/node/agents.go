@@ -115,7 +115,7 @@ func (n *node) selectJudge(ctx context.Context, loop *runloop.Loop) (voting.Judg
 				func(ctx context.Context) (judge.Judgment, error) {
 					return n.judgeUsage.MeasureCall(c, func() (judge.Judgment, error) { return n.agents.Judge(ctx, c) })
 				})
-			loop.Post(runloop.LaneBulk, func() {
+			loop.PostCompletion(runloop.LaneBulk, func() {
 				cancelCall(c)
 				done(judgment, err)
 			})

@@ -52,6 +52,8 @@ const (
 	PermitWait
 	PermitPreparation
 	AdmissionToStorage
+	JudgeStart
+	JudgeWidening
 	// The steps of the loop are in the order of runloop.Interval.
 	loopBusy
 	loopIdle
@@ -71,6 +73,7 @@ var stepNames = [stepCount]string{
 	"leader/proposal", "leader/first_peers", "leader/last_peers", "leader/quorum", "leader/last_ballot",
 	"leader/lookahead", "voter/certificate", "voter/ballot", "voter/proposal", "voter/finalization",
 	"ingress/permit_wait", "ingress/preparation", "ingress/to_storage",
+	"judge/start", "judge/widening",
 	"loop/busy", "loop/idle", "loop/ordering_wait", "loop/bulk_wait",
 }
 

@@ -3,7 +3,6 @@ package voting
 import (
 	"cmp"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -11,7 +10,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/server/evidence"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
-	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -22,9 +20,8 @@ const (
 	spareCheckerCount = 3
 	// If more than one validator in maxLaggingDivisor lags, the cause is load or distance, and wider stages would only add work.
 	maxLaggingDivisor = 5
-	// bestPanelWeight is the factor by which a panel with the fewest readers is drawn more often than one with a further stage.
-	bestPanelWeight = 4
 	// Beside judges that take longer than maxQuickJudgeTime, a wait of some rounds for a straggler does not justify further calls.
+	// Only the validators of lateMonitor do.
 	maxQuickJudgeTime = 250 * time.Millisecond
 )
 
@@ -40,6 +37,7 @@ type PanelChooser struct {
 	dropped     *DroppedPanels
 	monitor     panelMonitor
 	stragglers  stragglerMonitor
+	backlogs    lateMonitor
 	// judgeTime is the argument of SetJudgeTime.
 	judgeTime time.Duration
 	// random cannot be predicted by a client or a peer.
@@ -66,6 +64,19 @@ func (c *PanelChooser) HandleProposed(batch *ledger.Batch) {
 	}
 	c.monitor.observeAuthors(authors, committee)
 	c.stragglers.observeAuthors(authors, committee)
+	for index := len(batch.Attempts) - 1; index >= 0 && c.judgeTime > maxQuickJudgeTime; index-- {
+		if attempt := &batch.Attempts[index]; attempt.Ingress == c.environment.Self {
+			c.backlogs.watchAttempt(attempt.ID, c.environment.GetElapsed())
+			return
+		}
+	}
+}
+
+func (c *PanelChooser) findStorage(attemptID signing.Digest) (storedBy validatorset.Set, isPending, isAvailable bool) {
+	if attempt := c.speculative.FindAttempt(attemptID); attempt != nil {
+		return attempt.StoredBy, true, attempt.IsAvailable()
+	}
+	return validatorset.Set{}, false, false
 }
 
 // HandleFinalized updates the validators' health from a finalized block.
@@ -76,6 +87,7 @@ func (c *PanelChooser) HandleFinalized(result *ledger.Result) {
 	c.monitor.observeActivity(result.Panels)
 	c.monitor.observeAcknowledgers(result.Panels.Acknowledgers, len(c.environment.Log.Validators))
 	c.stragglers.observeAcknowledgers(result.Panels.Acknowledgers, len(c.environment.Log.Validators))
+	c.backlogs.observeBlock(c.environment.GetElapsed(), len(c.environment.Log.Validators), c.findStorage)
 }
 
 // SetJudgeTime records the duration of a call that the slower judges of the committee report.
@@ -107,8 +119,11 @@ func (c *PanelChooser) AssignPanel(attempt *pb.Attempt, keyID signing.Digest) ev
 		}
 		if c.judgeTime <= maxQuickJudgeTime {
 			forecast.prompt = forecast.timely.Subtract(c.stragglers.stragglers)
-			timely = timely.Intersect(forecast.prompt)
+		} else {
+			forecast.late = c.backlogs.late
+			forecast.prompt = healthy.Subtract(forecast.late)
 		}
+		timely = timely.Intersect(forecast.prompt)
 		number, isPinned := c.speculative.FindPinnedPanel(keyID)
 		panel := domain.FindPanel(number)
 		if !isPinned {
@@ -118,7 +133,9 @@ func (c *PanelChooser) AssignPanel(attempt *pb.Attempt, keyID signing.Digest) ev
 		}
 		if panel != nil {
 			stageIndex := forecast.predictStage(panel)
-			attempt.Panel, attempt.StageIndex, readers = panel.Number, uint32(stageIndex), panel.Stages[stageIndex].Members
+			skipped := forecast.chooseSkipped(panel, stageIndex, c.checkerDraw)
+			attempt.Panel, attempt.StageIndex, attempt.SkippedMembers = panel.Number, uint32(stageIndex), skipped.Encode()
+			readers = panel.Stages[stageIndex].Members.Subtract(skipped)
 		}
 	}
 	candidates := readers.Subtract(validatorset.New(c.environment.Self))
@@ -137,77 +154,4 @@ func ChooseCheckers(log *genesis.Log, draw uint32, candidateSets ...validatorset
 		}
 	}
 	return checkers
-}
-
-// panelForecast predicts how the panels of a rule would fare on a valid proposal.
-type panelForecast struct {
-	rule *policy.Rule
-	// healthy holds the validators that are expected to endorse, and timely those of them that do not lag.
-	healthy, timely validatorset.Set
-	// prompt holds the timely validators that are no stragglers. It is empty if the judges are too slow for that to matter.
-	prompt        validatorset.Set
-	waivedLineage string
-}
-
-// hasPromptReserve reports whether the prompt members of panel commit despite the judges' usual errors:
-// three quarters of its slack, or an average member of each lineage that has a straggler.
-func (f panelForecast) hasPromptReserve(panel *policy.Panel) bool {
-	if f.rule.SumWeight(panel.Members.Intersect(f.prompt)) < panel.Threshold+(panel.Weight-panel.Threshold)*3/4 {
-		return false
-	}
-	for index, lineage := range panel.Lineages {
-		members := lineage.Members.Intersect(f.prompt)
-		if members == lineage.Members || f.rule.Lineages[index].Name == f.waivedLineage {
-			continue
-		}
-		weight := f.rule.SumWeight(members)
-		if weight-weight/uint64(max(members.Count(), 1)) < f.rule.GetMinimum(index) {
-			return false
-		}
-	}
-	return true
-}
-
-// predictStage returns the index of the panel's first stage that the timely validators can commit with a reserve
-// for the judges' errors: a quarter of the panel's slack, and half of it together with the lagging ones.
-// If there is none, it returns the last.
-func (f panelForecast) predictStage(panel *policy.Panel) int {
-	slack := panel.Weight - panel.Threshold
-	for index, stage := range panel.Stages {
-		if f.rule.SumWeight(stage.Members.Intersect(f.healthy)) >= stage.Threshold+slack/2 &&
-			f.rule.SumWeight(stage.Members.Intersect(f.timely)) >= stage.Threshold+slack/4 && f.rule.MeetsStage(stage, f.timely, f.waivedLineage) {
-			// Stragglers add at most one step, and never ask all validators, because further reads would make more of them.
-			if index > 0 || len(panel.Stages) <= 2 || f.prompt.IsEmpty() || f.hasPromptReserve(panel) {
-				return index
-			}
-		}
-	}
-	return len(panel.Stages) - 1
-}
-
-// choosePanel draws one of the panels that need at most one widening step more than the best, and not all validators.
-// Taking only the best would give a few validators every proposal. It returns nil if the rule has no panels.
-func (f panelForecast) choosePanel(draw uint32) *policy.Panel {
-	if len(f.rule.Panels) == 0 {
-		return nil
-	}
-	stageIndexes, candidates := make([]int, 0, policy.MaxPanels), make([]*policy.Panel, 0, bestPanelWeight*policy.MaxPanels)
-	for _, panel := range f.rule.Panels {
-		stageIndexes = append(stageIndexes, f.predictStage(panel))
-	}
-	lowest := slices.Min(stageIndexes)
-	for index, panel := range f.rule.Panels {
-		if stageIndexes[index] == lowest {
-			for range bestPanelWeight {
-				candidates = append(candidates, panel)
-			}
-		} else if stageIndexes[index] <= min(lowest+1, len(panel.Stages)-2) {
-			candidates = append(candidates, panel)
-		}
-	}
-	if lowest == len(f.rule.Panels[0].Stages)-1 && !f.rule.MeetsCommitCondition(f.healthy, nil, f.waivedLineage) && f.rule.CanDecide(f.healthy, f.waivedLineage) {
-		// Only some panels can commit at all.
-		candidates = slices.DeleteFunc(candidates, func(panel *policy.Panel) bool { return !f.rule.MeetsCommitCondition(f.healthy, panel, f.waivedLineage) })
-	}
-	return candidates[draw%uint32(len(candidates))]
 }

@@ -98,7 +98,7 @@ func (v *Voter) releaseResult(t *task) {
 	}
 	vote := v.storeRationale(t, result)
 	v.storeDissent(t, vote)
-	v.config.RecordStepSince(t.verdictStep, t.admittedAt)
+	v.traceVerdict(t)
 	t.isBundleRead = true
 	v.recycleBundle(t)
 	v.setVote(t, vote)

@@ -16,6 +16,14 @@ func (t *task) classifyVerdict() trace.Step {
 	}
 }
 
+// traceVerdict is called when a verdict is released.
+func (v *Voter) traceVerdict(t *task) {
+	v.config.RecordStepSince(t.verdictStep, t.admittedAt)
+	if t.wasJudgeCalled {
+		v.config.Trace.RecordStep(trace.JudgeStart, max(t.call.GetStartTime()-t.admittedAt, 0))
+	}
+}
+
 // traceDecision counts the blocks from the task's attempt to the finalized block that has closed it.
 func (v *Voter) traceDecision(t *task) {
 	if t != nil && t.admitted != nil {

@@ -3,6 +3,7 @@ package voting
 import (
 	"cmp"
 
+	"github.com/pilgrim-cloud/declog/internal/server/trace"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -12,6 +13,7 @@ func (v *Voter) handleWidened(attemptID signing.Digest) {
 	if t == nil || !v.isAsked(t) {
 		return
 	}
+	v.config.RecordStepSince(trace.JudgeWidening, t.admittedAt)
 	if v.activateTask(t); !v.config.IsParticipating() {
 		return
 	}

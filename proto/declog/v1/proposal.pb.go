@@ -730,8 +730,11 @@ type Attempt struct {
 	UndecidedSignature []byte `protobuf:"bytes,8,opt,name=undecided_signature,json=undecidedSignature,proto3" json:"undecided_signature,omitempty"`
 	// An encoded EvidenceSummary. Checkers compare it with the manifest.
 	EvidenceSummary []byte `protobuf:"bytes,9,opt,name=evidence_summary,json=evidenceSummary,proto3" json:"evidence_summary,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Bitmap of the members of that first stage that get no bundle, because they are overloaded. A widening asks them.
+	// The ledger ignores a malformed bitmap, and that of a last stage.
+	SkippedMembers []byte `protobuf:"bytes,12,opt,name=skipped_members,json=skippedMembers,proto3" json:"skipped_members,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -830,6 +833,13 @@ func (x *Attempt) GetUndecidedSignature() []byte {
 func (x *Attempt) GetEvidenceSummary() []byte {
 	if x != nil {
 		return x.EvidenceSummary
+	}
+	return nil
+}
+
+func (x *Attempt) GetSkippedMembers() []byte {
+	if x != nil {
+		return x.SkippedMembers
 	}
 	return nil
 }
@@ -1178,7 +1188,7 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\n" +
 	"shard_root\x18\x01 \x01(\fR\tshardRoot\x12\x1f\n" +
 	"\vpacked_size\x18\x02 \x01(\x04R\n" +
-	"packedSize\"\xc8\x03\n" +
+	"packedSize\"\xf1\x03\n" +
 	"\aAttempt\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bencoding\x18\x02 \x01(\v2\x13.declog.v1.EncodingR\bencoding\x12#\n" +
@@ -1191,7 +1201,8 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	" \x01(\fR\x10itemFingerprints\x12&\n" +
 	"\x0fundecided_at_ms\x18\a \x01(\x03R\rundecidedAtMs\x12/\n" +
 	"\x13undecided_signature\x18\b \x01(\fR\x12undecidedSignature\x12)\n" +
-	"\x10evidence_summary\x18\t \x01(\fR\x0fevidenceSummaryJ\x04\b\v\x10\f\"?\n" +
+	"\x10evidence_summary\x18\t \x01(\fR\x0fevidenceSummary\x12'\n" +
+	"\x0fskipped_members\x18\f \x01(\fR\x0eskippedMembersJ\x04\b\v\x10\f\"?\n" +
 	"\x0fEvidenceSummary\x12,\n" +
 	"\x05items\x18\x01 \x03(\v2\x16.declog.v1.ItemSummaryR\x05items\"\x89\x02\n" +
 	"\vItemSummary\x12\x16\n" +
