@@ -1,6 +1,7 @@
 package leadermonitor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,10 +12,12 @@ import (
 const (
 	// minLostShare is the share of its time from which a leader's host lengthens the rounds by about a third.
 	minLostShare = 0.1
-	// lossWindow exceeds the 2 s for which one pause raises the share of stolen time.
-	lossWindow = 2500 * time.Millisecond
+	// Half of lossWindow exceeds the second for which one pause can raise the share of stolen time.
+	lossWindow = 2400 * time.Millisecond
+	// minSpeedup is the factor of running time from which a successor is better even if it loses much time itself.
+	minSpeedup = 1.5
 	// The reports to a poll count from minPollAge, when most have arrived, until minPollInterval. Each poll costs a
-	// message between all pairs of validators, so the interval doubles while the leader stays.
+	// message between all pairs of validators, so the interval doubles until the leader's loss grows by minLostShare.
 	minPollAge, minPollInterval, maxPollInterval = 300 * time.Millisecond, time.Second, 16 * time.Second
 	// maxPassedCount bounds the slow or silent leaders whose terms end on the way to a better one.
 	maxPassedCount = 2
@@ -30,7 +33,8 @@ const (
 //
 //  1. The leader resigns only with reports from a quorum. The poll has then taken the paths that a change of the term
 //     needs. While the followers reach only the leader, no other term could begin.
-//  2. It resigns only if the next leader that will stay has lost less than half as much throughout lossWindow.
+//  2. It resigns only if the next leader that will stay loses less than half as much, or runs minSpeedup times as much.
+//     Each host is judged by one number, its median over lossWindow, so a successor is slow by the rule that it applies.
 type Handover struct {
 	self int
 	// losses holds this host's shares of the last lossWindow and one earlier, oldest first.
@@ -44,6 +48,8 @@ type Handover struct {
 	// reports is indexed by validator, and answers the own poll of polledAt.
 	reports                []*pb.LostTimeReport
 	polledAt, pollInterval time.Duration
+	// backoffShare is the loss at the poll from which pollInterval has doubled.
+	backoffShare float64
 	// allowedAt is the earliest time of a further resignation.
 	allowedAt time.Duration
 }
@@ -68,15 +74,13 @@ func (h *Handover) RecordLoss(now time.Duration, lostShare float64) {
 	}
 }
 
-// getShareRange returns the least and the greatest share of the last lossWindow. A younger process has no least one.
-func (h *Handover) getShareRange() (minShare, maxShare float64) {
-	if len(h.losses) > 0 && h.losses[len(h.losses)-1].at-h.losses[0].at >= lossWindow {
-		minShare = h.losses[0].share
+// getMedianShare returns the lower median of the shares of the last lossWindow, or 0 until they span half of it.
+func (h *Handover) getMedianShare() float64 {
+	if len(h.losses) == 0 || h.losses[len(h.losses)-1].at-h.losses[0].at < lossWindow/2 {
+		return 0
 	}
-	for _, sample := range h.losses {
-		minShare, maxShare = min(minShare, sample.share), max(maxShare, sample.share)
-	}
-	return minShare, maxShare
+	sorted := slices.SortedFunc(slices.Values(h.losses), func(a, b lossSample) int { return cmp.Compare(a.share, b.share) })
+	return sorted[(len(sorted)-1)/2].share
 }
 
 // EnterTerm ends the polls of the previous leader.
@@ -87,11 +91,15 @@ func (h *Handover) EnterTerm() {
 
 // StartPoll returns the poll that a leader with work must broadcast, or nil.
 func (h *Handover) StartPoll(now time.Duration) *pb.HandoverPoll {
-	if minShare, _ := h.getShareRange(); minShare < minLostShare || now < max(h.allowedAt, h.polledAt+h.pollInterval) {
+	share := h.getMedianShare()
+	if share < minLostShare || now < max(h.allowedAt, h.polledAt+min(h.pollInterval, minPollInterval)) {
 		return nil
 	}
-	if now >= h.polledAt+2*maxPollInterval {
-		h.pollInterval = 0
+	if h.pollInterval == 0 || now >= h.polledAt+2*maxPollInterval || share >= h.backoffShare+minLostShare {
+		h.pollInterval, h.backoffShare = 0, share
+	}
+	if now < h.polledAt+h.pollInterval {
+		return nil
 	}
 	clear(h.reports)
 	h.polledAt, h.pollInterval = now, min(max(2*h.pollInterval, minPollInterval), maxPollInterval)
@@ -117,8 +125,7 @@ func (h *Handover) HandlePoll(
 		}
 	}
 	if heardCount >= signing.GetQuorumSize(len(h.heardPollIDs)) {
-		h.owesReport, report = false, &pb.LostTimeReport{PollId: id}
-		report.MinShare, report.MaxShare = h.getShareRange()
+		h.owesReport, report = false, &pb.LostTimeReport{PollId: id, MedianShare: h.getMedianShare()}
 	}
 	return mustRepeat, report
 }
@@ -150,17 +157,18 @@ func (h *Handover) ShouldResign(now time.Duration, leaders []int) bool {
 
 // hasBetterSuccessor passes over a silent leader, which the others skip, and over one that will resign by this rule.
 func (h *Handover) hasBetterSuccessor(leaders []int) bool {
-	leastShare, _ := h.getShareRange()
+	leastShare := h.getMedianShare()
 	position := slices.Index(leaders, h.self)
 	for offset := 1; offset <= min(maxPassedCount+1, len(leaders)-1) && leastShare >= minLostShare; offset++ {
 		report := h.reports[leaders[(position+offset)%len(leaders)]]
 		if report == nil {
 			continue
 		}
-		if report.GetMaxShare() < leastShare/2 {
+		share := report.GetMedianShare()
+		if share < leastShare/2 || 1-share > minSpeedup*(1-leastShare) {
 			return true
 		}
-		leastShare = min(leastShare, report.GetMinShare())
+		leastShare = min(leastShare, share)
 	}
 	return false
 }

@@ -65,15 +65,16 @@ func TestLeaderResignsOnlyForAMuchFasterSuccessor(t *testing.T) {
 		shares        []float64
 		expectedCount int
 	}{
-		"a slow host":                    {[]float64{0.2}, 1},
-		"a small loss":                   {[]float64{0.09}, 0},
-		"only the successor is fast":     {[]float64{0.2, 0.09, 1, 1, 1, 1, 1}, 1},
-		"a successor that would stay":    {[]float64{0.12, 0.08}, 0},
-		"two slow successors":            {[]float64{0.2, 0.3, 0.15}, 1},
-		"three slow successors":          {[]float64{0.2, 0.3, 0.15, 0.2}, 0},
-		"no gain for the slow successor": {[]float64{0.2, 0.1, 0.09}, 0},
-		"all hosts are slow":             {[]float64{0.2, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1}, 0},
-		"an invalid report":              {[]float64{0.2, math.NaN()}, 0},
+		"a slow host":                        {[]float64{0.2}, 1},
+		"a small loss":                       {[]float64{0.09}, 0},
+		"only the successor is fast":         {[]float64{0.2, 0.09, 1, 1, 1, 1, 1}, 1},
+		"a successor that would stay":        {[]float64{0.12, 0.08}, 0},
+		"two slow successors":                {[]float64{0.2, 0.3, 0.15}, 1},
+		"three slow successors":              {[]float64{0.2, 0.3, 0.15, 0.2}, 0},
+		"no gain for the slow successor":     {[]float64{0.2, 0.1, 0.09}, 0},
+		"all hosts are slow":                 {[]float64{0.2, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1}, 0},
+		"a much slower host among slow ones": {[]float64{0.6, 0.35, 0.35, 0.35, 0.35, 0.35, 0.35}, 1},
+		"an invalid report":                  {[]float64{0.2, math.NaN()}, 0},
 	} {
 		c := newHandoverCluster(test.shares...)
 		if c.runFor(lossWindow + time.Second); c.resignationCount != test.expectedCount {
@@ -85,15 +86,36 @@ func TestLeaderResignsOnlyForAMuchFasterSuccessor(t *testing.T) {
 func TestShortChangesOfTheLossCauseNoHandover(t *testing.T) {
 	t.Parallel()
 	c := newHandoverCluster()
-	getSpike := func() float64 { return 0.3 * float64(1-c.now%(4*time.Second)/(2*time.Second)) }
+	c.runFor(lossWindow)
+	// One pause shows for at most a second.
+	getSpike := func() float64 { return 0.3 * float64(1-min(c.now%(4*time.Second)/time.Second, 1)) }
 	c.getShare = func(validator int) float64 { return []float64{getSpike(), 0}[min(validator, 1)] }
 	if c.runFor(time.Minute); c.pollCount != 0 {
 		t.Errorf("a leader with single pauses started %d polls, expected 0", c.pollCount)
 	}
-	c.getShare = func(validator int) float64 { return []float64{0.3, getSpike()}[min(validator, 1)] }
+	c = newHandoverCluster()
+	c.now = time.Second
+	c.getShare = func(validator int) float64 { return []float64{0.3, 0.3 - getSpike()}[min(validator, 1)] }
 	if c.runFor(time.Minute); c.resignationCount != 0 || c.pollCount == 0 || c.pollCount > 8 {
-		t.Errorf("with successors that pause, the leader resigned %d times after %d polls, expected 0 and 1 to 8",
+		t.Errorf("with successors that rarely run in time, the leader resigned %d times after %d polls, expected 0 and 1 to 8",
 			c.resignationCount, c.pollCount)
+	}
+}
+
+func TestLeaderResignsSoonAfterItsLossGrows(t *testing.T) {
+	t.Parallel()
+	const maxDelay = lossWindow/2 + minPollAge + 2*handoverTick
+	for _, commonShare := range []float64{0, 0.15, 0.4} { // With a common loss, earlier polls have been in vain.
+		c := newHandoverCluster()
+		c.getShare = func(int) float64 { return commonShare }
+		c.runFor(35 * time.Second)
+		c.getShare = func(validator int) float64 {
+			return []float64{commonShare + (1-commonShare)*0.4, commonShare}[min(validator, 1)]
+		}
+		if c.runFor(maxDelay); c.resignationCount != 1 {
+			t.Errorf("with a common share of %v, the leader resigned %d times in %v, expected 1",
+				commonShare, c.resignationCount, maxDelay)
+		}
 	}
 }
 

@@ -12,9 +12,10 @@ import (
 
 const (
 	// The meter sleeps for a random time around meanSampleInterval, so that it cannot follow the period of a CPU quota.
-	meanSampleInterval = 100 * time.Millisecond
-	// Late sleeps count over about five seconds. Stolen time is exact, and counts over about two.
-	lostTimeSampleCount, stolenTimeSampleCount = 48, 21
+	meanSampleInterval = 50 * time.Millisecond
+	// Late sleeps count over about five seconds. Stolen time is exact, and counts from one read to the next.
+	// A read takes about a millisecond on a large host.
+	lostTimeSampleCount, samplesPerRead = 96, 10
 	// minStallTime exceeds the time for which Go's scheduler lets busy goroutines delay a timer.
 	minStallTime = 25 * time.Millisecond
 )
@@ -36,7 +37,6 @@ type lostTimeSample struct {
 
 // measureLostTime runs until ctx ends.
 func (m *lostTimeMeter) measureLostTime(ctx context.Context) {
-	const samplesPerRead = 10 // A read takes about a millisecond on a large host.
 	var sample lostTimeSample
 	for count := 0; ; count++ {
 		duration, startedAt := meanSampleInterval/2+rand.N(meanSampleInterval), time.Now()
@@ -56,14 +56,14 @@ func (m *lostTimeMeter) addSample(sample lostTimeSample) {
 	m.samples = append(slices.Delete(m.samples, 0, len(m.samples)/lostTimeSampleCount), sample)
 }
 
-// getLostShare returns 0 until the meter has stolenTimeSampleCount samples.
+// getLostShare returns 0 until the meter has read the stolen time twice.
 func (m *lostTimeMeter) getLostShare() float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(m.samples) < stolenTimeSampleCount {
+	if len(m.samples) <= samplesPerRead {
 		return 0
 	}
-	lateCount, first, last := 0, m.samples[len(m.samples)-stolenTimeSampleCount], m.samples[len(m.samples)-1]
+	lateCount, first, last := 0, m.samples[len(m.samples)-1-samplesPerRead], m.samples[len(m.samples)-1]
 	for _, sample := range m.samples {
 		if sample.isLate {
 			lateCount++

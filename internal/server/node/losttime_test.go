@@ -7,7 +7,7 @@ func TestLostShareCombinesStolenTimeAndLateSleeps(t *testing.T) {
 		sampleCount, lateCount int
 		stolenShare, expected  float64
 	}{
-		"too few samples": {stolenTimeSampleCount - 1, lostTimeSampleCount, 0.5, 0},
+		"too few samples": {samplesPerRead, lostTimeSampleCount, 0.5, 0},
 		"late sleeps":     {lostTimeSampleCount, lostTimeSampleCount / 2, 0, 0.375},
 		"stolen time":     {lostTimeSampleCount, 0, 0.25, 0.25},
 		"both":            {lostTimeSampleCount, lostTimeSampleCount / 2, 0.25, 0.53125},

@@ -641,9 +641,8 @@ func (x *HandoverPoll) GetId() uint64 {
 type LostTimeReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	PollId uint64                 `protobuf:"varint,2,opt,name=poll_id,json=pollId,proto3" json:"poll_id,omitempty"`
-	// The range of the share of the time in which the sender's host has not run it, over the last seconds.
-	MinShare      float64 `protobuf:"fixed64,3,opt,name=min_share,json=minShare,proto3" json:"min_share,omitempty"`
-	MaxShare      float64 `protobuf:"fixed64,4,opt,name=max_share,json=maxShare,proto3" json:"max_share,omitempty"`
+	// The share of the time in which the sender's host has not run it, as the median of the last seconds.
+	MedianShare   float64 `protobuf:"fixed64,5,opt,name=median_share,json=medianShare,proto3" json:"median_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,16 +684,9 @@ func (x *LostTimeReport) GetPollId() uint64 {
 	return 0
 }
 
-func (x *LostTimeReport) GetMinShare() float64 {
+func (x *LostTimeReport) GetMedianShare() float64 {
 	if x != nil {
-		return x.MinShare
-	}
-	return 0
-}
-
-func (x *LostTimeReport) GetMaxShare() float64 {
-	if x != nil {
-		return x.MaxShare
+		return x.MedianShare
 	}
 	return 0
 }
@@ -1468,11 +1460,10 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"\x1e\n" +
 	"\fHandoverPoll\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"p\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"{\n" +
 	"\x0eLostTimeReport\x12\x17\n" +
-	"\apoll_id\x18\x02 \x01(\x04R\x06pollId\x12\x1b\n" +
-	"\tmin_share\x18\x03 \x01(\x01R\bminShare\x12\x1b\n" +
-	"\tmax_share\x18\x04 \x01(\x01R\bmaxShareJ\x04\b\x01\x10\x02R\x05share\"H\n" +
+	"\apoll_id\x18\x02 \x01(\x04R\x06pollId\x12!\n" +
+	"\fmedian_share\x18\x05 \x01(\x01R\vmedianShareJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04J\x04\b\x04\x10\x05R\x05shareR\tmin_shareR\tmax_share\"H\n" +
 	"\x11ConfigurationPoll\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x10\n" +
