@@ -133,6 +133,11 @@ func (s *Set) AddAll(other *Set) {
 	s[0], s[1], s[2], s[3] = s[0]|other[0], s[1]|other[1], s[2]|other[2], s[3]|other[3]
 }
 
+// RemoveAll removes the members of other, without copies of the sets.
+func (s *Set) RemoveAll(other *Set) {
+	s[0], s[1], s[2], s[3] = s[0]&^other[0], s[1]&^other[1], s[2]&^other[2], s[3]&^other[3]
+}
+
 // CountUnion is Count of a union, without copies of the sets.
 func (s *Set) CountUnion(other *Set) int {
 	return bits.OnesCount64(s[0]|other[0]) + bits.OnesCount64(s[1]|other[1]) + bits.OnesCount64(s[2]|other[2]) + bits.OnesCount64(s[3]|other[3])

@@ -84,12 +84,17 @@ func (d *deferredVotes) removeVote(validator int) {
 }
 
 func (d *deferredVotes) detachVotes(voters validatorset.Set) {
+	keptCount := 0
 	for index := range d.attachments {
-		d.attachments[index].voters = d.attachments[index].voters.Subtract(voters)
+		attached := &d.attachments[index]
+		if attached.voters.RemoveAll(&voters); attached.voters.IsEmpty() {
+			continue
+		}
+		if keptCount++; keptCount <= index {
+			d.attachments[keptCount-1] = *attached
+		}
 	}
-	d.attachments = slices.DeleteFunc(d.attachments, func(attached attachment) bool {
-		return attached.voters.IsEmpty()
-	})
+	d.attachments = d.attachments[:keptCount]
 }
 
 func (t *voteTable) getOrderedVerdict(validator int) pb.Verdict {
@@ -123,7 +128,8 @@ func (t *voteTable) repeatVote(validator int, ordinal uint16) (isChanged bool) {
 func (t *voteTable) countDeferred(voters validatorset.Set) (isChanged bool) {
 	d := &t.deferred
 	endorsers, rejecters := d.endorsedBy.Intersect(voters), d.rejectedBy.Intersect(voters)
-	d.endorsedBy, d.rejectedBy = d.endorsedBy.Subtract(voters), d.rejectedBy.Subtract(voters)
+	d.endorsedBy.RemoveAll(&voters)
+	d.rejectedBy.RemoveAll(&voters)
 	t.endorsedBy.AddAll(&endorsers)
 	t.rejectedBy.AddAll(&rejecters)
 	if len(t.abstentions)+len(d.abstentions) > 0 {
@@ -177,18 +183,26 @@ func (l *Ledger) attachVotes(p *proposal) {
 		}
 	}
 	if d.detachVotes(validatorset.Set{}); d.hasAttachment(height) {
+		if block.proposals == nil {
+			block.proposals = make([]*proposal, 0, len(l.statements.votedOn))
+		}
 		block.proposals = append(block.proposals, p)
 	}
 }
 
 func (d *deferredVotes) hasAttachment(height uint64) bool {
-	return slices.ContainsFunc(d.attachments, func(attached attachment) bool { return attached.height == height })
+	for index := range d.attachments {
+		if d.attachments[index].height == height {
+			return true
+		}
+	}
+	return false
 }
 
 // releaseVotes detaches the votes from the block's batches of authors with this ordinal, and with isDurable makes them
 // count.
 func (l *Ledger) releaseVotes(block *rationaleBlock, ordinal uint16, authors validatorset.Set, isDurable bool) {
-	kept := block.proposals[:0]
+	kept, released := block.proposals[:0], &attachment{block.height, ordinal, authors}
 	for proposals := range slices.Chunk(block.proposals, preloadCount) {
 		var sum uint64
 		for _, p := range proposals {
@@ -196,7 +210,7 @@ func (l *Ledger) releaseVotes(block *rationaleBlock, ordinal uint16, authors val
 		}
 		l.statements.preloadedSum = sum
 		for _, p := range proposals {
-			l.releaseVotesOn(p, attachment{block.height, ordinal, authors}, isDurable)
+			l.releaseVotesOn(p, released, isDurable)
 			if p.votes.deferred.hasAttachment(block.height) {
 				kept = append(kept, p)
 			}
@@ -206,14 +220,16 @@ func (l *Ledger) releaseVotes(block *rationaleBlock, ordinal uint16, authors val
 	block.proposals = kept
 }
 
-func (l *Ledger) releaseVotesOn(p *proposal, released attachment, isDurable bool) {
+func (l *Ledger) releaseVotesOn(p *proposal, released *attachment, isDurable bool) {
 	l.preserveProposal(p)
 	d := &p.votes.deferred
-	index := slices.IndexFunc(d.attachments, func(a attachment) bool {
-		return a.height == released.height && a.ordinal == released.ordinal
-	})
+	index := 0
+	for index < len(d.attachments) &&
+		(d.attachments[index].height != released.height || d.attachments[index].ordinal != released.ordinal) {
+		index++
+	}
 	switch {
-	case index < 0:
+	case index == len(d.attachments):
 	case !isDurable:
 		d.attachments[index].voters = d.attachments[index].voters.Subtract(released.voters)
 		d.detachVotes(validatorset.Set{})

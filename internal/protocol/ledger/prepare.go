@@ -64,6 +64,12 @@ func (l *Ledger) reserveResult(batch *Batch, decisionCount int) {
 	for _, acknowledged := range l.statements.batchHolders {
 		durableCount += len(acknowledged.holders)
 	}
+	acknowledgedCount := 0
+	for index := range l.statements.columns {
+		if column := &l.statements.columns[index]; !column.storedBy.IsEmpty() || !column.checkedBy.IsEmpty() {
+			acknowledgedCount++
+		}
+	}
 	l.spareProposals.reserveValues(len(batch.Attempts))
 	l.spareEntries.reserveValues(decisionCount)
 	l.spareBundles.reserveValues(durableCount)
@@ -71,7 +77,7 @@ func (l *Ledger) reserveResult(batch *Batch, decisionCount int) {
 	l.spareResult = &Result{
 		Entries: make([]Entry, 0, entryCount), Closed: make([]signing.Digest, 0, decisionCount),
 		Admitted:  make([]signing.Digest, 0, len(batch.Attempts)),
-		Available: make([]signing.Digest, 0, len(l.statements.columns)),
+		Available: make([]signing.Digest, 0, acknowledgedCount),
 		Rationales: RationaleActivity{
 			Admitted: make([]OrderedRationales, 0, len(batch.Rationales)),
 			Durable:  make([]OrderedRationales, 0, durableCount),
@@ -79,8 +85,8 @@ func (l *Ledger) reserveResult(batch *Batch, decisionCount int) {
 	}
 	byteCount := decisionCount*typicalEntryBytes + len(batch.claims)*typicalEntryBytes/4
 	if len(l.spareBytes) < byteCount {
-		l.spareBytes = make([]byte, byteCount)
-		clear(l.spareBytes) // It takes the page faults.
+		l.spareBytes = make([]byte, 2*byteCount) // The next call discards less than half of it.
+		clear(l.spareBytes)                      // It takes the page faults.
 	}
 }
 
