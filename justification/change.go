@@ -37,6 +37,9 @@ func newChange(source *pb.Change, isVersion1 bool) *Change {
 	}
 }
 
+// WithSource returns a copy that has no parsed content, and takes its text from source, which must equal c.Change.
+func (c *Change) WithSource(source *pb.Change) *Change { return newChange(source, c.isVersion1) }
+
 // WithProtocolVersion returns the change on which expressions give the results of that protocol version. In version 1,
 // all numbers in evidence are doubles, and the cost of a call omits the size of most operands.
 func (c *Change) WithProtocolVersion(version uint32) *Change {

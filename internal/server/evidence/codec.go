@@ -21,6 +21,7 @@ type codec struct {
 
 // verifiedBundle is the packed form of a bundle that matches its manifest digest. It is immutable.
 type verifiedBundle struct {
+	// manifest is nil in heldBundle.resident, because it has more pointers than all else that a pending attempt keeps.
 	manifest *pb.Manifest
 	// packed has all items. Only re-encoding shows that it is what a shard root commits to.
 	packed packedBundle

@@ -17,7 +17,7 @@ import (
 type heldBundle struct {
 	contentSize    uint64
 	packedSize     int
-	manifestDigest []byte
+	manifestDigest signing.Digest
 	// isReplaced is set once bytes that match the shard root have replaced a wrong packing.
 	isReplaced bool
 	// spoolElement is the record's element of spool.candidates, or nil.
@@ -93,14 +93,16 @@ func (c *codec) loadBundle(h *heldBundle, needsContents bool) (*verifiedBundle, 
 			return nil, nil, h.recordReadError(extent, err)
 		}
 		uncached := codec{maxBundleBytes: c.maxBundleBytes, cache: &itemCache{}}
-		verified, unpacked, err := uncached.unpackWithSalt(data, extent.salt, h.manifestDigest)
+		verified, unpacked, err := uncached.unpackWithSalt(data, extent.salt, h.manifestDigest[:])
 		if err != nil {
 			return nil, nil, h.recordReadError(extent, fmt.Errorf("unpack a bundle from the spool: %w", err))
 		}
 		return verified, unpacked.bundle, nil
 	}
-	if !needsContents {
-		return verified, nil, nil
+	verified = new(*verified)
+	var err error
+	if verified.manifest, err = decodeManifest(verified.packed.manifest); err != nil || !needsContents {
+		return verified, nil, err
 	}
 	unpacked := verified.newContents()
 	return verified, unpacked.bundle, verified.decodeRemainingItems(&unpacked, &itemCache{}, bundle.OpenContent)
@@ -109,16 +111,16 @@ func (c *codec) loadBundle(h *heldBundle, needsContents bool) (*verifiedBundle, 
 // holdBundle gives the record verified, in place of any earlier packing, and charges it to account.
 func (s *Service) holdBundle(r *record, account int, verified *verifiedBundle) {
 	if r.held == nil {
-		r.held = &heldBundle{
-			contentSize:    verified.packed.contentSize,
-			manifestDigest: r.attempt.GetSignedProposal().GetProposal().GetManifestDigest(),
-		}
+		r.held = &heldBundle{contentSize: verified.packed.contentSize}
+		copy(r.held.manifestDigest[:], r.attempt.GetSignedProposal().GetProposal().GetManifestDigest())
 	} else {
 		s.dropPackedBundle(r)
 		r.held.isReplaced, r.held.isLost = !r.held.isLost, false
 	}
 	r.held.packedSize = verified.packed.getSize()
-	r.held.setLocation(verified, spoolExtent{})
+	resident := new(*verified)
+	resident.manifest = nil
+	r.held.setLocation(resident, spoolExtent{})
 	s.resizeRecord(r, account, verified.heldBytes)
 }
 
@@ -135,17 +137,18 @@ func (s *Service) dropPackedBundle(r *record) {
 }
 
 // getPinnedBytes includes the uncompressed items, which share the packed bundle's memory and keep it from the spool.
-func (c contents) getPinnedBytes() uint64 {
-	if c.bundle == nil {
+func (r *record) getPinnedBytes() uint64 {
+	if r.contents.bundle == nil {
 		return 0
 	}
-	return max(c.heldBytes, c.bundle.GetSize())
+	return max(r.contents.heldBytes, r.held.contentSize)
 }
 
 // dropContents refunds the memory of the bundle that HandleBundle delivered, and returns its buffer.
 func (s *Service) dropContents(r *record) *[]byte {
 	dropped := r.contents
-	r.contents, s.unpackedBytes = contents{}, s.unpackedBytes-dropped.getPinnedBytes()
+	s.unpackedBytes -= r.getPinnedBytes()
+	r.contents = contents{}
 	s.shrinkRecord(r, dropped.heldBytes)
 	return dropped.buffer
 }

@@ -22,10 +22,15 @@ const (
 const (
 	// Unpacked ones may take memory_bytes divided by unpackedMemoryDivisor, and packed ones by residentMemoryDivisor.
 	unpackedMemoryDivisor, residentMemoryDivisor = 64, 32
+	// Packed ones may take up to 1/maxResidentDivisor while admission leaves 1/spareHeapDivisor of memory_bytes unused.
+	// The live heap is then below three eighths, at which the collector's goal reaches the budget.
+	maxResidentDivisor, spareHeapDivisor = 8, 4
 	// The spool may take spoolMemoryFactor times memory_bytes, in spoolSegmentCount files.
 	spoolMemoryFactor, spoolSegmentCount = 2, 64
 	maxSpoolBatchBytes                   = 2 << 20
-	spoolRetryDelay                      = 10 * time.Second
+	// Bundles share a write of up to maxSpoolWriteBytes, for which the kernel allocates its pages together.
+	maxSpoolWriteBytes = 512 << 10
+	spoolRetryDelay    = 10 * time.Second
 	// spoolSampleCount is the number of bundles over which their size is averaged.
 	spoolSampleCount = 64
 	// pendingAttemptBytes is the heap that an attempt with a spooled bundle takes in all parts of a replica.

@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"container/list"
+	"encoding/binary"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/policy"
@@ -97,6 +98,15 @@ func (s *Service) Retain(attemptID signing.Digest) {
 	}
 }
 
+// ShareAttempt replaces the record's copy of an attempt that stays pending for long by the caller's, which is equal.
+func (s *Service) ShareAttempt(attemptID signing.Digest, attempt *pb.Attempt) {
+	if r := s.records[attemptID]; r != nil && r.encoding != nil {
+		if r.encoding = attempt.GetEncoding(); r.attempt != nil {
+			r.attempt = attempt
+		}
+	}
+}
+
 // Release frees the evidence of a decided or dropped attempt. A push that arrives soon afterwards stores its shard,
 // but reaches the Handler only if the attempt is retained, required or pushed locally again.
 func (s *Service) Release(attemptID signing.Digest) {
@@ -107,7 +117,7 @@ func (s *Service) Release(attemptID signing.Digest) {
 	} else if _, isReleased := s.tombstones.findTombstone(attemptID); isReleased {
 		return
 	}
-	s.tombstones.current[attemptID] = released
+	s.tombstones.setTombstone(attemptID, released)
 }
 
 // ListHeldShardRoots returns, in no order, the root of each record's appended shard. This validator may acknowledge those without another append.
@@ -197,7 +207,7 @@ func (s *Service) storeLateShard(attemptID signing.Digest, sender int, shard *pb
 		}
 	}
 	s.config.Store.AppendShard(shard)
-	s.tombstones.current[attemptID] = tombstone{hasShard: true}
+	s.tombstones.setTombstone(attemptID, tombstone{hasShard: true})
 }
 
 // chargeUnorderedShard charges shard to the disk allowance of sender, if that is a peer and has any left.
@@ -219,21 +229,27 @@ type tombstone struct {
 	hasShard, wasRetained bool
 }
 
-// tombstones remembers each released attempt for one to two lifetimes.
+// tombstones remembers each released attempt for one to two lifetimes. A key is the first 8 bytes of an ID,
+// which keeps the maps in the cache. An attempt whose key collides only has its bundle pulled instead of pushed.
 type tombstones struct {
-	current, previous map[signing.Digest]tombstone
+	current, previous map[uint64]tombstone
 	rotatedAt         time.Duration
 }
 
 func newTombstones() tombstones {
-	return tombstones{current: make(map[signing.Digest]tombstone), previous: make(map[signing.Digest]tombstone)}
+	return tombstones{current: map[uint64]tombstone{}, previous: map[uint64]tombstone{}}
+}
+
+func (t *tombstones) setTombstone(attemptID signing.Digest, released tombstone) {
+	t.current[binary.LittleEndian.Uint64(attemptID[:])] = released
 }
 
 func (t *tombstones) findTombstone(attemptID signing.Digest) (tombstone, bool) {
-	if released, isFound := t.current[attemptID]; isFound {
+	key := binary.LittleEndian.Uint64(attemptID[:])
+	if released, isFound := t.current[key]; isFound {
 		return released, true
 	}
-	released, isFound := t.previous[attemptID]
+	released, isFound := t.previous[key]
 	return released, isFound
 }
 

@@ -108,7 +108,7 @@ type Service struct {
 	tombstones tombstones
 	peers      []peerState
 	memory     memory
-	// unpackedBytes is the sum of getPinnedBytes over all record.contents.
+	// unpackedBytes is the sum of getPinnedBytes over all records.
 	unpackedBytes uint64
 	spool         *spool
 
@@ -207,6 +207,7 @@ func (s *Service) sweepState() {
 	s.maintainSpool()
 	if s.config.GetFreeMemoryBytes != nil {
 		s.memory.followHeap(s.config.GetFreeMemoryBytes())
+		s.spool.followHeap(s.memory.freeHeapBytes)
 	}
 	s.tombstones.rotateGenerations(now, s.evidenceTimeout)
 	for index := range s.peers {

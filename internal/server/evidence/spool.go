@@ -28,10 +28,12 @@ type SpoolFile interface {
 //  3. Segments are only appended to, one job at a time, and closed with their last bundle.
 //     The open ones take at most capacityBytes, and the batch that fills the last.
 type spool struct {
-	maxResidentBytes, capacityBytes uint64
+	memoryBytes, maxResidentBytes, capacityBytes uint64
 	// candidates lists the records whose contents were recycled and whose packed bundles are in memory, oldest first.
 	candidates    list.List
 	residentBytes uint64
+	// freeHeapBytes is the argument of the latest call of followHeap.
+	freeHeapBytes int64
 	// meanPackedBytes is a moving average over the candidates.
 	meanPackedBytes uint64
 
@@ -40,6 +42,8 @@ type spool struct {
 	current   *spoolSegment
 	fileBytes uint64
 	isWriting bool
+	// buffer belongs to the job that writes. It is nil while no segment is open.
+	buffer []byte
 	// retryAt is the end of the pause after a failed write or read.
 	retryAt time.Duration
 	// unreadableCount counts the bundles whose read has failed. The next failure from nextWarningAt on is logged.
@@ -73,8 +77,19 @@ func (e spoolExtent) readBytes() ([]byte, error) {
 func newSpool(memoryBytes uint64) *spool {
 	return &spool{
 		maxResidentBytes: memoryBytes / residentMemoryDivisor, capacityBytes: spoolMemoryFactor * memoryBytes,
-		segments: map[*spoolSegment]struct{}{},
+		memoryBytes: memoryBytes, segments: map[*spoolSegment]struct{}{},
 	}
+}
+
+// followHeap lets the candidates take the spare part of the heap, because a write costs more than their collection.
+// freeHeapBytes changes only with a garbage collection, so an equal value does not cover later bundles.
+func (p *spool) followHeap(freeHeapBytes int64) {
+	if freeHeapBytes == p.freeHeapBytes {
+		return
+	}
+	spareBytes := max(int64(p.residentBytes)+freeHeapBytes-int64(p.memoryBytes/spareHeapDivisor), 0)
+	p.freeHeapBytes = freeHeapBytes
+	p.maxResidentBytes = min(max(uint64(spareBytes), p.memoryBytes/residentMemoryDivisor), p.memoryBytes/maxResidentDivisor)
 }
 
 func (p *spool) addCandidate(r *record) {
@@ -136,6 +151,9 @@ func (s *Service) maintainSpool() {
 		(uint64(last.size) >= p.capacityBytes/spoolSegmentCount || !needsWrite && last.useCount == 1) {
 		last.useCount, p.current = last.useCount-1, nil
 	}
+	if len(p.segments) == 0 {
+		p.buffer = nil
+	}
 	var unused []*spoolSegment
 	for segment := range p.segments {
 		if segment.useCount == 0 {
@@ -187,7 +205,7 @@ func (s *Service) writeCandidates() {
 			}
 			segment = &spoolSegment{file: file, useCount: 1}
 		}
-		endOffset, err = appendBundles(segment, writes)
+		endOffset, err = p.appendBundles(segment, writes)
 	}, func() {
 		if p.isWriting, p.current = false, segment; segment != nil {
 			p.segments[segment] = struct{}{}
@@ -210,21 +228,33 @@ func (s *Service) writeCandidates() {
 }
 
 // appendBundles sets the extents of writes, and returns the new size of segment. It runs outside the loop.
-func appendBundles(segment *spoolSegment, writes []spoolWrite) (endOffset int64, err error) {
-	buffer := acquireBuffer(maxPooledSize)
-	defer recycleBuffer(buffer)
-	endOffset = segment.size
+func (p *spool) appendBundles(segment *spoolSegment, writes []spoolWrite) (endOffset int64, err error) {
+	endOffset, p.buffer = segment.size, p.buffer[:0]
+	writeBytes := func(data []byte) {
+		if err != nil || len(data) == 0 {
+			return
+		}
+		if _, err = segment.file.WriteAt(data, endOffset); err != nil {
+			err = fmt.Errorf("write %d bytes at offset %d of the spool: %w", len(data), endOffset, err)
+		} else {
+			endOffset += int64(len(data))
+		}
+	}
 	for index := range writes {
 		verified := writes[index].verified
-		data := verified.complete
-		if data == nil {
-			data = verified.packed.appendEncoding((*buffer)[:0])
+		size := verified.packed.getSize()
+		if len(p.buffer)+size > maxSpoolWriteBytes {
+			writeBytes(p.buffer)
+			p.buffer = p.buffer[:0]
 		}
-		if _, err := segment.file.WriteAt(data, endOffset); err != nil {
-			return endOffset, fmt.Errorf("write %d bytes at offset %d of the spool: %w", len(data), endOffset, err)
+		offset := endOffset + int64(len(p.buffer))
+		writes[index].extent = spoolExtent{segment: segment, offset: offset, size: size, salt: verified.salt}
+		if size > maxSpoolWriteBytes {
+			writeBytes(verified.getPackedBytes())
+		} else {
+			p.buffer = verified.packed.appendEncoding(p.buffer)
 		}
-		writes[index].extent = spoolExtent{segment: segment, offset: endOffset, size: len(data), salt: verified.salt}
-		endOffset += int64(len(data))
 	}
-	return endOffset, nil
+	writeBytes(p.buffer)
+	return endOffset, err
 }

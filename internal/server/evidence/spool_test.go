@@ -196,3 +196,43 @@ func TestUnreadableBundleIsLoggedAndFetchedAgain(t *testing.T) {
 			f.disk.countOpenBytes(), f.reader.memory.held.usedBytes)
 	}
 }
+
+func TestBundlesStayInMemoryWhileTheHeapHasRoom(t *testing.T) {
+	f := newSpoolFixture(t)
+	const memoryBytes = 1 << 20
+	freeBytes := int64(memoryBytes / 2)
+	f.reader.spool = newSpool(memoryBytes)
+	f.reader.config.GetFreeMemoryBytes = func() int64 { return freeBytes }
+	for f.reader.spool.residentBytes <= 2*memoryBytes/residentMemoryDivisor && len(f.disk.files) == 0 {
+		f.recycleBundles(1)
+	}
+	if len(f.disk.files) > 0 {
+		t.Fatalf("the spool has a file at %d resident bytes, expected none beside a small heap", f.reader.spool.residentBytes)
+	}
+	freeBytes = memoryBytes / 8
+	f.runFor(2 * sweepInterval)
+	if residentBytes := f.reader.spool.residentBytes; residentBytes > memoryBytes/residentMemoryDivisor {
+		t.Fatalf("%d bytes are resident beside a large heap, expected at most %d",
+			residentBytes, memoryBytes/residentMemoryDivisor)
+	}
+	f.requireBundles()
+}
+
+func TestSpoolWritesSmallAndLargeBundlesInOneBatch(t *testing.T) {
+	f := newSpoolFixture(t)
+	f.reader.spool.capacityBytes = 1 << 30
+	for index, size := range []int{100, 300 << 10, 300 << 10, 100, maxSpoolWriteBytes + 1} {
+		s := f.nodes[0].pushNewBundle(bundle.Item{Name: "blob", Kind: "blob", Content: generateRandomBytes(index, size)})
+		f.reader.Retain(s.id)
+		f.submissions = append(f.submissions, s)
+	}
+	f.submissions[3], f.submissions[4] = f.submissions[4], f.submissions[3]
+	for _, s := range f.submissions {
+		f.unpackFuncs = append(f.unpackFuncs, f.reader.RecycleBundle(s.id))
+	}
+	f.runFor(2 * sweepInterval)
+	if residentBytes := f.reader.spool.residentBytes; residentBytes > 0 {
+		t.Fatalf("%d bytes are resident, expected 0", residentBytes)
+	}
+	f.requireBundles()
+}

@@ -280,7 +280,8 @@ func (s *Service) applyResult(r *record, sender int, outcome result) {
 		r.hasWrongPacking = outcome.hasWrongPacking
 	}
 	if isNewBundle {
-		r.contents, s.unpackedBytes = outcome.contents, s.unpackedBytes+outcome.contents.getPinnedBytes()
+		r.contents = outcome.contents
+		s.unpackedBytes += r.getPinnedBytes()
 		s.resizeRecord(r, sender, r.contents.heldBytes)
 	}
 	isNewCheck := outcome.isChecked && !r.isChecked

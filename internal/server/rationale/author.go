@@ -98,7 +98,8 @@ func (a *Author) AddText(text *Encrypted, vote *pb.Vote, attemptID, keyID signin
 	if text.isTruncated {
 		a.truncatedCount++
 	}
-	cast := &pb.CastVote{ProposalId: text.proposalID[:], KeyId: keyID[:], AttemptId: attemptID[:], Vote: vote}
+	ids := &[...]signing.Digest{text.proposalID, keyID, attemptID} // A slice of text would keep its ciphertext alive.
+	cast := &pb.CastVote{ProposalId: ids[0][:], KeyId: ids[1][:], AttemptId: ids[2][:], Vote: vote}
 	return a.writer.addText(text, cast), text.Text
 }
 

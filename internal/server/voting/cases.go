@@ -35,6 +35,7 @@ func (v *Voter) unloadCase(t *task) {
 	if t.mayAwaitJudge() {
 		t.judged = t.judged.UnloadCase(nil)
 		t.judged.LoadBundle = v.evidence.RecycleBundle(t.id)
+		t.shareChange()
 	}
 }
 
@@ -44,7 +45,26 @@ func (v *Voter) lendCase(t *task) {
 		unpack, recycle := v.evidence.DetachBundle(t.id)
 		t.judged = t.judged.UnloadCase(recycle)
 		t.judged.LoadBundle = unpack
+		t.shareChange()
 	}
+}
+
+// shareChange lets a case that no one has read yet refer to the ledger's copy of the attempt instead of the push's.
+func (t *task) shareChange() {
+	if t.ordered != nil {
+		t.judged.Change = t.judged.Change.WithSource(t.ordered.GetSignedProposal().GetProposal().GetChange())
+	}
+}
+
+// shareAttempt frees the push's copy of the attempt, unless the case has it.
+func (v *Voter) shareAttempt(t *task) {
+	if t.isAttemptShared {
+		return
+	}
+	if t.isAttemptShared = true; t.header != nil {
+		t.header = t.ordered
+	}
+	v.evidence.ShareAttempt(t.id, t.ordered)
 }
 
 // recycleBundle frees the contents of a task that has its vote. No judge may be reading them.

@@ -44,6 +44,9 @@ func (v *Voter) queueFallback(t *task, age time.Duration) {
 	// A bundle that arrived before its configuration is authenticated by a check.
 	needsCheck = needsCheck || t.judged != nil && !t.isAuthentic
 	lacksEvidence := t.shardSyncNumber == 0 || t.lacksBundle() && isReader
+	if !lacksEvidence && !needsCheck {
+		return
+	}
 	linkDelay := evidence.EstimateLinkDelay(attempt.Header.GetEncoding().GetPackedSize(), v.config.Log.Parameters)
 	if linkDelay > 0 && v.config.IsReceivingBulk != nil && !v.config.IsReceivingBulk() { // On an idle link, the push is not in transit.
 		linkDelay = 0

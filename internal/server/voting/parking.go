@@ -79,6 +79,7 @@ func (v *Voter) parkIdleTasks(now time.Duration) {
 			level = 1
 		}
 		v.unloadCase(t)
+		v.shareAttempt(t)
 		v.parked[level].appendTask(t, now+parkingDurations[level])
 		return true
 	})

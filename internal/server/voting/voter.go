@@ -88,10 +88,12 @@ type task struct {
 	// expectsPush is set if the replica was up to date at the admission. pushDueAt is 0 until CountMissingShards sets it.
 	expectsPush bool
 	pushDueAt   time.Duration
-	// header, attestedAtMs and proposalID are set once the bundle has arrived.
+	// ordered is the attempt in the latest block that has proposed it, whose memory the ledger is going to keep.
+	ordered *pb.Attempt
+	// header and proposalID are set once the bundle has arrived, and attestedAtMs with isEvidenceChecked.
 	header       *pb.Attempt
-	attestedAtMs int64
 	proposalID   signing.Digest
+	attestedAtMs int64
 	// manifest is set from the check of the evidence until the task has stated it.
 	manifest *pb.Manifest
 	// earlyBundle arrived before the ledger had the attempt's configuration.
@@ -107,6 +109,7 @@ type task struct {
 	sentSequence      uint64
 	isUnsent, isUncut bool
 	isRemoved         bool
+	isAttemptShared   bool
 }
 
 // New returns a Voter, and starts the evidence service that it handles.
@@ -166,7 +169,7 @@ func (v *Voter) HandleShard(attemptID signing.Digest) {
 // HandleBundle implements evidence.Handler.
 func (v *Voter) HandleBundle(attemptID, proposalID signing.Digest, attempt *pb.Attempt, received *bundle.Bundle, authenticChange *justification.Change) {
 	t := v.ensureTask(attemptID)
-	t.header, t.proposalID, t.attestedAtMs = attempt, proposalID, search.FindAttestedTimeMs(received.Manifest)
+	t.header, t.proposalID = attempt, proposalID
 	if v.prepareCase(t, attempt, received, authenticChange); authenticChange != nil {
 		v.markAuthentic(t)
 	}
@@ -199,7 +202,7 @@ func (v *Voter) prepareCase(t *task, attempt *pb.Attempt, received *bundle.Bundl
 // HandleCheck implements evidence.Handler.
 func (v *Voter) HandleCheck(attemptID signing.Digest, manifest *pb.Manifest) {
 	t := v.ensureTask(attemptID)
-	t.isEvidenceChecked, t.manifest = true, manifest
+	t.isEvidenceChecked, t.manifest, t.attestedAtMs = true, manifest, search.FindAttestedTimeMs(manifest)
 	v.markAuthentic(t)
 	v.completeCheck(t)
 }
@@ -241,15 +244,11 @@ func (v *Voter) HandleProposed(block execution.ProposedBlock) {
 	}
 	v.config.Scheduler.RunJob(runloop.PoolOrdering, func() { block.Batch.VerifySignatures(log) }, done)
 	for offset, attempt := range block.Batch.Attempts {
-		v.setProposedPosition(block.ID, attempt.ID, ballot.Position{Height: block.Height, Offset: uint32(offset)})
+		t := v.ensureTask(attempt.ID)
+		t.setProposingBlock(block.ID)
+		t.ordered, t.proposedAt = attempt.Attempt, ballot.Position{Height: block.Height, Offset: uint32(offset)}
+		v.markUnsent(t)
 	}
-}
-
-func (v *Voter) setProposedPosition(blockID, attemptID signing.Digest, position ballot.Position) {
-	t := v.ensureTask(attemptID)
-	t.setProposingBlock(blockID)
-	t.proposedAt = position
-	v.markUnsent(t)
 }
 
 // EnterTerm discards what depends on the unfinalized blocks of earlier terms.
@@ -266,8 +265,9 @@ func (v *Voter) forgetProposedPositions() {
 func (v *Voter) adoptAdmitted(blockID signing.Digest, result *ledger.Result) {
 	for _, id := range result.Admitted {
 		if attempt := v.config.Speculative.FindAttempt(id); attempt != nil {
-			v.ensureTask(id).setProposingBlock(blockID)
-			v.adoptAttempt(attempt)
+			t := v.ensureTask(id)
+			t.setProposingBlock(blockID)
+			v.adoptAttempt(t, attempt)
 		}
 	}
 }
@@ -315,8 +315,7 @@ func (v *Voter) AnswerRequests(result *ledger.Result) {
 	}
 }
 
-func (v *Voter) adoptAttempt(attempt *ledger.Attempt) {
-	t := v.ensureTask(attempt.ID)
+func (v *Voter) adoptAttempt(t *task, attempt *ledger.Attempt) {
 	if t.admitted == nil {
 		t.admittedAt, t.expectsPush = v.config.GetElapsed(), v.config.IsParticipating()
 		t.verdictStep = t.classifyVerdict()
@@ -325,7 +324,7 @@ func (v *Voter) adoptAttempt(attempt *ledger.Attempt) {
 	} else if t.admitted != attempt {
 		t.sent, t.sentSequence = ballot.Statement{}, 0 // The new record may lack the statements of the old one.
 	}
-	t.admitted = attempt
+	t.admitted, t.ordered = attempt, attempt.Header
 	if t.earlyBundle != nil {
 		v.prepareCase(t, attempt.Header, t.earlyBundle, nil)
 	}
@@ -348,7 +347,7 @@ func (v *Voter) AdoptLedger() {
 	}
 	v.forgetProposedPositions()
 	for attempt := range v.config.Speculative.ListAttempts() {
-		if v.adoptAttempt(attempt); attempt.IsAvailable() {
+		if v.adoptAttempt(v.ensureTask(attempt.ID), attempt); attempt.IsAvailable() {
 			v.finalizeAvailability(attempt.ID)
 		}
 	}
