@@ -94,7 +94,7 @@ func (l *Loop) Post(lane Lane, callback func()) {
 	l.wakeLoop()
 }
 
-// PostCompletion is Post for the result of work that the loop has started. It overtakes the other callbacks of LaneBulk.
+// PostCompletion is Post for the result of work that the loop has started. It overtakes other bulk callbacks.
 func (l *Loop) PostCompletion(lane Lane, done func()) {
 	if lane == LaneOrdering || l.isStopped.Load() {
 		l.Post(lane, done)

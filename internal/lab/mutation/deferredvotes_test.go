@@ -82,7 +82,7 @@ func init() {
 		},
 		{
 			"a stage widens at once for dissent outside it", directory + "panel.go",
-			"!p.commitsWithMembers(tally, current):", "false:",
+			"!p.commitsWithMembers(tally, asked):", "false:",
 			"TestCommitThatAwaitsDissentOutsideTheStageWidensAtOnce", "widened attempts is",
 		},
 	} {

@@ -34,7 +34,7 @@ const (
 //  1. The leader resigns only with reports from a quorum. The poll has then taken the paths that a change of the term
 //     needs. While the followers reach only the leader, no other term could begin.
 //  2. It resigns only if the next leader that will stay loses less than half as much, or runs minSpeedup times as much.
-//     Each host is judged by one number, its median over lossWindow, so a successor is slow by the rule that it applies.
+//     A host's loss is one number, its median over lossWindow, so a successor that counts as slow will resign too.
 type Handover struct {
 	self int
 	// losses holds this host's shares of the last lossWindow and one earlier, oldest first.
@@ -79,7 +79,8 @@ func (h *Handover) getMedianShare() float64 {
 	if len(h.losses) == 0 || h.losses[len(h.losses)-1].at-h.losses[0].at < lossWindow/2 {
 		return 0
 	}
-	sorted := slices.SortedFunc(slices.Values(h.losses), func(a, b lossSample) int { return cmp.Compare(a.share, b.share) })
+	sorted := slices.Clone(h.losses)
+	slices.SortFunc(sorted, func(a, b lossSample) int { return cmp.Compare(a.share, b.share) })
 	return sorted[(len(sorted)-1)/2].share
 }
 

@@ -97,7 +97,7 @@ func TestShortChangesOfTheLossCauseNoHandover(t *testing.T) {
 	c.now = time.Second
 	c.getShare = func(validator int) float64 { return []float64{0.3, 0.3 - getSpike()}[min(validator, 1)] }
 	if c.runFor(time.Minute); c.resignationCount != 0 || c.pollCount == 0 || c.pollCount > 8 {
-		t.Errorf("with successors that rarely run in time, the leader resigned %d times after %d polls, expected 0 and 1 to 8",
+		t.Errorf("with mostly slow successors, the leader resigned %d times after %d polls, expected 0 and 1 to 8",
 			c.resignationCount, c.pollCount)
 	}
 }

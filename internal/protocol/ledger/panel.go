@@ -110,8 +110,8 @@ func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount i
 	for p.canWiden() {
 		current, later := p.panel.Stages[p.stageIndex], rule.ListStages(p.panel)[p.stageIndex+1:]
 		mayCommit := func(stage *policy.Stage) bool { return rule.MayCommit(stage, expected) }
-		asked := p.listAsked()
-		isReached, isExpected := rule.MayCommit(current, valid), rule.MayCommit(current, limitOutstanding(expected, asked))
+		isReached, asked := rule.MayCommit(current, valid), p.listAsked()
+		isExpected := rule.MayCommit(current, limitOutstanding(expected, asked))
 		switch isDue := p.widenAtMs != 0 && p.widenAtMs <= l.steadyMs; {
 		case l.isPastJudgeTimeout(p):
 			l.widenProposal(p, len(p.panel.Stages)-1)

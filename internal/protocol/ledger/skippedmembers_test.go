@@ -70,7 +70,7 @@ func TestIngressCannotHideAVetoBySkippingItsValidator(t *testing.T) {
 		h.queueEvidence(id)
 		widened := h.executeBlock(0).Widened
 		h.queueVote(validatorset.NewRange(8).Subtract(validatorset.New(rejecter)), id, newEndorsement(""))
-		requireIDs(t, "widened attempts", slices.Compact(append(slices.Clone(widened), h.executeBlock(0).Widened...)), id)
+		requireIDs(t, "widened attempts", slices.Compact(slices.Concat(widened, h.executeBlock(0).Widened)), id)
 		requireEqual(t, "NeedsJudgmentOf", h.requirePending(id).NeedsJudgmentOf(rejecter), true)
 		h.queueVote(validatorset.New(rejecter), id, newRejection("L1"))
 		h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)

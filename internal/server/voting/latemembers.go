@@ -19,7 +19,7 @@ const (
 )
 
 // lateMonitor finds the validators whose backlog delays their judge calls noticeably even beside slow judges.
-// A validator acknowledges its shard after it has unpacked the bundle, so that acknowledgement shows when its call starts.
+// A validator acknowledges its shard after it has unpacked the bundle, so that shows when its call starts.
 //
 // Invariants:
 //

@@ -134,8 +134,8 @@ func (c *PanelChooser) AssignPanel(attempt *pb.Attempt, keyID signing.Digest) ev
 		if panel != nil {
 			stageIndex := forecast.predictStage(panel)
 			skipped := forecast.chooseSkipped(panel, stageIndex, c.checkerDraw)
-			attempt.Panel, attempt.StageIndex, attempt.SkippedMembers = panel.Number, uint32(stageIndex), skipped.Encode()
-			readers = panel.Stages[stageIndex].Members.Subtract(skipped)
+			attempt.Panel, attempt.StageIndex = panel.Number, uint32(stageIndex)
+			attempt.SkippedMembers, readers = skipped.Encode(), panel.Stages[stageIndex].Members.Subtract(skipped)
 		}
 	}
 	candidates := readers.Subtract(validatorset.New(c.environment.Self))

@@ -7,7 +7,7 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// bestPanelWeight is the factor by which a panel with the fewest readers is drawn more often than one with a further stage.
+// bestPanelWeight is how many times as often a panel with the fewest readers is drawn as one with a further stage.
 const bestPanelWeight = 4
 
 // panelForecast predicts how the panels of a rule would fare on a valid proposal.
@@ -65,8 +65,9 @@ func (f panelForecast) predictStage(panel *policy.Panel) int {
 	slack := panel.Weight - panel.Threshold
 	for index, stage := range panel.Stages {
 		if f.rule.SumWeight(stage.Members.Intersect(f.healthy)) >= stage.Threshold+slack/2 &&
-			f.rule.SumWeight(stage.Members.Intersect(f.timely)) >= stage.Threshold+slack/4 && f.rule.MeetsStage(stage, f.timely, f.waivedLineage) {
-			// Stragglers add at most one step, and never ask all validators, because further reads would make more of them.
+			f.rule.SumWeight(stage.Members.Intersect(f.timely)) >= stage.Threshold+slack/4 &&
+			f.rule.MeetsStage(stage, f.timely, f.waivedLineage) {
+			// Stragglers add at most one step, and never ask all validators, because further reads would add stragglers.
 			if index > 0 || len(panel.Stages) <= 2 || f.prompt.IsEmpty() || f.hasReserve(panel, stage, f.prompt) {
 				return index
 			}
@@ -81,7 +82,8 @@ func (f panelForecast) choosePanel(draw uint32) *policy.Panel {
 	if len(f.rule.Panels) == 0 {
 		return nil
 	}
-	stageIndexes, candidates := make([]int, 0, policy.MaxPanels), make([]*policy.Panel, 0, bestPanelWeight*policy.MaxPanels)
+	stageIndexes := make([]int, 0, policy.MaxPanels)
+	candidates := make([]*policy.Panel, 0, bestPanelWeight*policy.MaxPanels)
 	for _, panel := range f.rule.Panels {
 		stageIndexes = append(stageIndexes, f.predictStage(panel))
 	}
@@ -95,9 +97,12 @@ func (f panelForecast) choosePanel(draw uint32) *policy.Panel {
 			candidates = append(candidates, panel)
 		}
 	}
-	if lowest == len(f.rule.Panels[0].Stages)-1 && !f.rule.MeetsCommitCondition(f.healthy, nil, f.waivedLineage) && f.rule.CanDecide(f.healthy, f.waivedLineage) {
+	if lowest == len(f.rule.Panels[0].Stages)-1 && !f.rule.MeetsCommitCondition(f.healthy, nil, f.waivedLineage) &&
+		f.rule.CanDecide(f.healthy, f.waivedLineage) {
 		// Only some panels can commit at all.
-		candidates = slices.DeleteFunc(candidates, func(panel *policy.Panel) bool { return !f.rule.MeetsCommitCondition(f.healthy, panel, f.waivedLineage) })
+		candidates = slices.DeleteFunc(candidates, func(panel *policy.Panel) bool {
+			return !f.rule.MeetsCommitCondition(f.healthy, panel, f.waivedLineage)
+		})
 	}
 	return candidates[draw%uint32(len(candidates))]
 }
