@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -25,6 +26,25 @@ const maxPinnedPrefixes = 96
 type pinnedPrefixes struct {
 	mutex     sync.Mutex
 	ascending []rpc.Prefix
+	// largestWaiting is the largest of the answers that have awaited mutex since the pin last moved. One write of the
+	// pin's file then serves all of them. With a write for each block, a slow disk would limit the client's rate.
+	largestWaiting atomic.Pointer[chainedCheckpoint]
+}
+
+// chainedCheckpoint is a certified checkpoint with an untrusted chain.
+type chainedCheckpoint struct {
+	checkpoint *pb.Checkpoint
+	chain      *pb.ConsistencyChain
+}
+
+func (p *pinnedPrefixes) addWaiting(answer *chainedCheckpoint) {
+	for {
+		largest := p.largestWaiting.Load()
+		if largest != nil && largest.checkpoint.GetLogSize() >= answer.checkpoint.GetLogSize() ||
+			p.largestWaiting.CompareAndSwap(largest, answer) {
+			return
+		}
+	}
 }
 
 // attachedChain is the consistency chain of one answer.
@@ -36,7 +56,7 @@ type attachedChain struct {
 
 // requestChain ignores an unreadable pin, which proveCheckpoint and confirmSource report if the answer needs it.
 func (p *pool) requestChain(request connect.AnyRequest) *attachedChain {
-	pinned, _ := p.pin.ReadCheckpoint()
+	pinned, _ := p.pin.PeekCheckpoint()
 	request.Header().Set(rpc.PinnedSizeHeader, strconv.FormatUint(pinned.GetLogSize(), 10))
 	return &attachedChain{sentPin: pinned}
 }
@@ -77,7 +97,8 @@ func (p *pool) confirmByChain(header *pb.BlockHeader, attached *attachedChain) b
 }
 
 func (p *pool) linkCheckpoint(checkpoint *pb.Checkpoint, chain *pb.ConsistencyChain) bool {
-	known := &p.prefixes
+	known, own := &p.prefixes, &chainedCheckpoint{checkpoint, chain}
+	known.addWaiting(own)
 	known.mutex.Lock()
 	defer known.mutex.Unlock()
 	pinned, err := p.pin.ReadCheckpoint()
@@ -90,9 +111,20 @@ func (p *pool) linkCheckpoint(checkpoint *pb.Checkpoint, chain *pb.ConsistencyCh
 	if checkpoint.GetLogSize() <= pinned.GetLogSize() {
 		return findPrefix(known.ascending, checkpoint) >= 0
 	}
-	prefixes, err := rpc.ComputePrefixes(chain)
+	largest := known.largestWaiting.Swap(nil)
+	return largest != nil && largest != own && p.movePin(pinned, largest, checkpoint) || p.movePin(pinned, own, checkpoint)
+}
+
+// movePin replaces pinned by next, if the chain of next passes through pinned and required. The caller holds the mutex
+// of the prefixes.
+func (p *pool) movePin(pinned *pb.Checkpoint, next *chainedCheckpoint, required *pb.Checkpoint) bool {
+	known, checkpoint := &p.prefixes, next.checkpoint
+	prefixes, err := rpc.ComputePrefixes(next.chain)
 	pinIndex := findPrefix(prefixes, pinned)
 	if err != nil || !endsWith(prefixes, checkpoint) || pinned != nil && pinIndex < 0 {
+		return false
+	}
+	if findPrefix(prefixes, required) < 0 {
 		return false
 	}
 	if isSwapped, err := p.pin.CompareAndSwap(pinned, checkpoint); err != nil || !isSwapped {

@@ -76,6 +76,32 @@ func TestChainsLinkConcurrentAnswersOnlyToThePinnedHistory(t *testing.T) {
 	}
 }
 
+func TestOneMoveOfThePinServesTheWaitingAnswersOfItsHistory(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		letters, chainLetters, expectedPin string
+		sizes                              []uint64
+	}{
+		"same history":           {"abcd", "abcd", "abcd", []uint64{1, 2, 4}},
+		"chain omits the answer": {"abcd", "abcd", "ab", []uint64{1, 4}},
+		"fork after the pin":     {"axyz", "axyz", "ab", []uint64{1, 2, 4}},
+		"chain of other log":     {"axyz", "abcd", "ab", []uint64{1, 2, 4}},
+	} {
+		getHeader := func(letters string) *pb.BlockHeader { return newLetterLog(letters).signCheckpoint().GetHeader() }
+		p := &pool{pin: genesis.NewMemoryPin()}
+		require.Value(p.pin.CompareAndSwap(nil, getHeader("a").GetCheckpoint()))
+		waitingChain := newLetterLog(test.chainLetters).buildChain(test.sizes...)
+		p.prefixes.addWaiting(&chainedCheckpoint{getHeader(test.letters).GetCheckpoint(), waitingChain})
+		if !p.confirmByChain(getHeader("ab"), &attachedChain{chain: newLetterLog("ab").buildChain(1, 2)}) {
+			t.Errorf("%s: an answer with a valid chain is not linked", name)
+		}
+		pinned, expected := require.Value(p.pin.ReadCheckpoint()), getHeader(test.expectedPin).GetCheckpoint()
+		if !slices.Equal(pinned.GetLogRoot(), expected.GetLogRoot()) {
+			t.Errorf("%s: the pin has log_size %d, expected the root of %q", name, pinned.GetLogSize(), test.expectedPin)
+		}
+	}
+}
+
 func TestPrefixesOfAReplacedPinLinkNothing(t *testing.T) {
 	t.Parallel()
 	p, first := &pool{pin: genesis.NewMemoryPin()}, newLetterLog("abc")

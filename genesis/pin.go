@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rogpeppe/go-internal/lockedfile"
@@ -30,9 +31,10 @@ const pinLockTimeout = 2 * time.Second
 //	stored    That of the file, which is replaced atomically under a file lock.
 //	volatile  That in memory, without a file or from the first failed write on. Other processes do not see it.
 type Pin struct {
-	path     string
+	path string
+	// mutex is held until a new value is durable.
 	mutex    sync.Mutex
-	volatile *pb.Checkpoint
+	volatile atomic.Pointer[pb.Checkpoint]
 }
 
 // OpenPin returns the store's pin. It creates no file.
@@ -48,12 +50,13 @@ func (p *Pin) GetPath() string { return p.path }
 func (p *Pin) ReadCheckpoint() (*pb.Checkpoint, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.readLocked()
+	return p.PeekCheckpoint()
 }
 
-func (p *Pin) readLocked() (*pb.Checkpoint, error) {
-	if p.volatile != nil || p.path == "" {
-		return p.volatile, nil
+// PeekCheckpoint is ReadCheckpoint that does not wait for a write, so its result may not be durable yet.
+func (p *Pin) PeekCheckpoint() (*pb.Checkpoint, error) {
+	if volatile := p.volatile.Load(); volatile != nil || p.path == "" {
+		return volatile, nil
 	}
 	pinned := &pb.Checkpoint{}
 	err := textfile.ReadMessage(p.path, pinned)
@@ -73,14 +76,14 @@ func (p *Pin) CompareAndSwap(previous, next *pb.Checkpoint) (bool, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var writeErr error
-	isStored := p.volatile == nil && p.path != ""
+	isStored := p.volatile.Load() == nil && p.path != ""
 	if isStored {
 		var unlock func()
 		if unlock, writeErr = p.lockFile(); writeErr == nil {
 			defer unlock()
 		}
 	}
-	if current, err := p.readLocked(); err != nil || !proto.Equal(current, previous) {
+	if current, err := p.PeekCheckpoint(); err != nil || !proto.Equal(current, previous) {
 		return false, err
 	}
 	next = &pb.Checkpoint{LogSize: next.GetLogSize(), LogRoot: next.GetLogRoot()}
@@ -93,7 +96,7 @@ func (p *Pin) CompareAndSwap(previous, next *pb.Checkpoint) (bool, error) {
 		}
 		slog.Warn("checkpoint is pinned only in this process", "error", writeErr)
 	}
-	p.volatile = next
+	p.volatile.Store(next)
 	return true, nil
 }
 

@@ -19,9 +19,11 @@ import (
 var (
 	burstConfigPath = flag.String("burst-config", "", "client.toml of the running cluster for BenchmarkBurst")
 	burstSize       = flag.Int("burst-size", 200, "proposals in each burst of BenchmarkBurst")
+	burstInterval   = flag.Duration("burst-interval", 0, "time between the proposals of a burst")
 )
 
 // BenchmarkBurst reports medians over the bursts of one client, which is new for each burst or keeps its connections.
+// Only the client of the case "pin-file" stores its pin, as one from a configuration file does.
 func BenchmarkBurst(b *testing.B) {
 	if *burstConfigPath == "" {
 		b.Skip("-burst-config is not set")
@@ -32,16 +34,22 @@ func BenchmarkBurst(b *testing.B) {
 	for name, key := range keys.Attestors {
 		config.Signers[name] = key
 	}
-	for _, name := range []string{"connected", "new"} {
+	for _, name := range []string{"connected", "new", "pin-file"} {
 		b.Run(name, func(b *testing.B) {
 			callers, results := &Callers{Template: template}, map[string][]time.Duration{}
-			sendBurst(b, callers.GetClient(keys.Clients[0]), config)
+			getSender := func() *client.Client {
+				if name == "pin-file" {
+					return template
+				}
+				return callers.GetClient(keys.Clients[0])
+			}
+			sendBurst(b, getSender(), config)
 			for b.Loop() {
 				if name == "new" {
 					callers.Close()
 					callers = &Callers{Template: template}
 				}
-				for unit, value := range sendBurst(b, callers.GetClient(keys.Clients[0]), config) {
+				for unit, value := range sendBurst(b, getSender(), config) {
 					results[unit] = append(results[unit], value)
 				}
 			}
@@ -65,6 +73,7 @@ func sendBurst(b *testing.B, sender *client.Client, config workload.Config) map[
 		generated, items, err := generator.GenerateItems(uint64(index), workload.Options{})
 		require.NoError(b, err)
 		calls.Go(func() {
+			scheduled := scheduled.Add(time.Duration(index) * *burstInterval)
 			time.Sleep(time.Until(scheduled))
 			ctx, getUploadTime := measureUpload(ctx, scheduled)
 			if _, err := sender.Submit(ctx, client.Request{Change: generated.Change, Bundle: require.Value(bundle.New(items))}); err != nil {

@@ -18,6 +18,11 @@ func init() {
 			"chain of other log",
 		},
 		mutant{
+			"the chain of a waiting answer contains the answer that it links",
+			[]patch{{"client/pinchain.go", "findPrefix(prefixes, required) < 0", "required == nil"}},
+			"./client", "TestOneMoveOfThePinServesTheWaitingAnswersOfItsHistory", "fork after the pin",
+		},
+		mutant{
 			"a checkpoint below the pin of its request needs a proof",
 			[]patch{{"client/pinchain.go", "checkpoint.GetLogSize() < attached.sentPin.GetLogSize() || ", ""}},
 			"./client", chainTest, "rolled back",
