@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"strings"
+	"sync/atomic"
 
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
@@ -28,6 +29,8 @@ type Change struct {
 	isVersion1 bool
 	// action and resource are CEL values.
 	action, resource ref.Val
+	// matchingPolicy caches the latest true result of Policy.Matches, for which a verifier asks twice.
+	matchingPolicy atomic.Pointer[Policy]
 }
 
 func newChange(source *pb.Change, isVersion1 bool) *Change {

@@ -153,7 +153,14 @@ func (p *Policy) ignoresChange(obligation uint32) bool {
 
 // Matches reports whether change has one of the policy's actions and satisfies its match. An evaluation error is a mismatch.
 func (p *Policy) Matches(change *Change) bool {
-	return slices.Contains(p.Source.GetActions(), change.GetAction()) && p.EvaluateMatch(change) == nil
+	if change.matchingPolicy.Load() == p {
+		return true
+	}
+	isMatch := slices.Contains(p.Source.GetActions(), change.GetAction()) && p.EvaluateMatch(change) == nil
+	if isMatch {
+		change.matchingPolicy.Store(p)
+	}
+	return isMatch
 }
 
 // EvaluateMatch returns nil if the policy's match is absent or true for change, whatever its action.

@@ -7,7 +7,10 @@ import (
 )
 
 // HashClaim returns the request ID, which is also the key digest of the claim's entry.
-func HashClaim(claim *pb.Claim) Digest { return Hash("claim", Marshal(claim)) }
+func HashClaim(claim *pb.Claim) Digest { return HashEncodedClaim(Marshal(claim)) }
+
+// HashEncodedClaim is HashClaim for the result of Marshal.
+func HashEncodedClaim(encoded []byte) Digest { return Hash("claim", encoded) }
 
 // HashAcceptedClaim returns the ID of the entry in which the ledger grants or records the claim.
 // It omits the nonce and the note, so that a retry finds the entry.
@@ -15,13 +18,17 @@ func HashAcceptedClaim(claim *pb.Claim) Digest {
 	return Hash("accepted-claim", Marshal(&pb.Claim{Kind: claim.GetKind(), Client: claim.GetClient(), ClaimId: claim.GetClaimId(), EntryIndexes: claim.GetEntryIndexes()}))
 }
 
+// HashClaimRecord returns the ID of the entry of a claim.
+func HashClaimRecord(record *pb.ClaimRecord) Digest {
+	if record.GetDenial() != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {
+		return HashClaim(record.GetClaim())
+	}
+	return HashAcceptedClaim(record.GetClaim())
+}
+
 // IdentifyClaimRecord is IdentifyEntry for the entry of a claim.
 func IdentifyClaimRecord(record *pb.ClaimRecord) (id, keyID Digest) {
-	keyID = HashClaim(record.GetClaim())
-	if record.GetDenial() != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {
-		return keyID, keyID
-	}
-	return HashAcceptedClaim(record.GetClaim()), keyID
+	return HashClaimRecord(record), HashClaim(record.GetClaim())
 }
 
 // BuildClaimMessage returns what a client signs for a claim.

@@ -84,9 +84,9 @@ func verifyClaim(log *genesis.Log, entry *pb.Entry) (*Decision, error) {
 	if err := genesis.ValidateClaim(record.GetClaim()); err != nil {
 		return nil, err
 	}
-	id, _ := signing.IdentifyClaimRecord(record)
 	return &Decision{
-		Index: entry.GetIndex(), ProposalID: id, Outcome: getClaimOutcome(record), Entry: entry, IsSimulation: log.Genesis.GetSimulation(), Configuration: log,
+		Index: entry.GetIndex(), ProposalID: signing.HashClaimRecord(record), Outcome: getClaimOutcome(record),
+		Entry: entry, IsSimulation: log.Genesis.GetSimulation(), Configuration: log,
 	}, nil
 }
 

@@ -72,9 +72,9 @@ func (c *InspectedClaim) decodeClaim(log *genesis.Log, encoded []byte) (signing.
 	if err := cmp.Or(schema.Unmarshal(log.Committee.GetVersion(), encoded, c.signed), genesis.ValidateClaim(c.signed.GetClaim())); err != nil {
 		return signing.Claim{}, fmt.Errorf("%w: %w", ErrInvalidClaim, err)
 	}
-	c.RequestID = signing.HashClaim(c.signed.GetClaim())
-	c.acceptedID, c.executionKey = signing.HashAcceptedClaim(c.signed.GetClaim()), getExecutionKey(c.signed.GetClaim())
 	c.encodedClaim = signing.Marshal(c.signed.GetClaim())
+	c.RequestID = signing.HashEncodedClaim(c.encodedClaim)
+	c.acceptedID, c.executionKey = signing.HashAcceptedClaim(c.signed.GetClaim()), getExecutionKey(c.signed.GetClaim())
 	client, err := log.FindClaimant(c.signed.GetClaim())
 	if err != nil {
 		return signing.Claim{}, fmt.Errorf("%w: %w", ErrClaimant, err)
