@@ -93,7 +93,7 @@ linters:
             - { pkg: "github.com/pilgrim-cloud/declog/attestor", desc: no validator imports the attestor }
             - { pkg: "github.com/pilgrim-cloud/declog/internal/attestor", desc: no validator imports the attestor }
         public:
-          files: ["**/bundle/*.go", "**/client/*.go", "**/genesis/*.go", "**/governance/*.go", "**/justification/*.go", "**/policy/*.go", "**/signing/*.go", "**/validatorset/*.go", "**/verify/*.go", "!$test"]
+          files: ["**/bundle/*.go", "**/client/*.go", "**/emergency/*.go", "**/genesis/*.go", "**/governance/*.go", "**/justification/*.go", "**/policy/*.go", "**/signing/*.go", "**/validatorset/*.go", "**/verify/*.go", "!$test"]
           deny:
             - { pkg: "github.com/pilgrim-cloud/declog/internal/server", desc: a verifier needs no validator code }
             - { pkg: "github.com/pilgrim-cloud/declog/internal/lab", desc: a verifier needs no validator code }

@@ -127,6 +127,9 @@ func (c *Client) findRepeatedResult(ctx context.Context, result *pb.Claim) (*ver
 // ListExecution returns the entry that granted the claim on decision, followed by the results that its holder recorded.
 // It is empty if nobody has claimed decision. Without the reader role, the error is ErrPermission unless the claim is the client's own.
 func (c *Client) ListExecution(ctx context.Context, decision *verify.Decision) ([]*verify.Decision, error) {
+	if decision.Outcome == pb.Outcome_OUTCOME_EMERGENCY {
+		return c.listEmergencyResults(ctx, decision.Index)
+	}
 	grantQuery := &pb.SearchQuery{ClaimOf: &decision.Index, Outcome: pb.Outcome_OUTCOME_CLAIMED, EndTimeMs: decision.GetExecuteBy().Add(grantSearchTime).UnixMilli()}
 	for granted, err := range c.Search(ctx, grantQuery, decision.Index) {
 		if err != nil {

@@ -19,6 +19,9 @@ type Config struct {
 	Endpoints []string `toml:"endpoints"`
 	// Attestors holds the host:port of each attestor that CollectEvidence may call, by its registered name.
 	Attestors map[string]string `toml:"attestors,omitempty"`
+	// EmergencyDirectory, unless it is empty, lets a gate or gateway accept emergency authorizations. See package
+	// emergency.
+	EmergencyDirectory string `toml:"emergency_directory,omitempty"`
 	// RacesConnections dials another validator after each 150 ms without a connection, as the CLI does, instead of after 1 to 2 s. It is off by default because
 	// many clients would multiply the handshakes of an overloaded cluster. Set it in a short-lived program. See journal/decisions/status.md.
 	RacesConnections bool `toml:"-"`
@@ -36,6 +39,9 @@ func ReadConfig(path string) (Config, error) {
 		}
 	}
 	config.Genesis, config.KeyFile = resolvePath(path, config.Genesis), resolvePath(path, config.KeyFile)
+	if config.EmergencyDirectory != "" {
+		config.EmergencyDirectory = resolvePath(path, config.EmergencyDirectory)
+	}
 	return config, nil
 }
 

@@ -32,6 +32,11 @@ func (c *Client) selectInDomain(ctx context.Context, copies []*verify.Decision, 
 		case query.GetDomain() == "":
 		case decision.Entry.GetDecision() != nil:
 			isSelected = isInDomain(decision, query)
+		case decision.Outcome == pb.Outcome_OUTCOME_EMERGENCY:
+			change := decision.GetAction().GetEmergency().GetChange()
+			if isSelected, err = c.isEmergencyInDomain(ctx, change, query.GetDomain()); err != nil {
+				return nil, err
+			}
 		case resolution != nil && position > 0 && copies[position-1].Index == decision.Index:
 			isSelected = false
 		case resolution != nil:

@@ -143,6 +143,13 @@ groups:
         annotations:
           summary: "Over 100 escalations are open, one has waited for 4 hours, or their index is incomplete"
           runbook: "docs/operations/monitoring.md#declogescalationbacklog"
+      - alert: DeclogEmergencyChange
+        # The maximum, because a validator that restarts or loads a snapshot does not execute the entry.
+        expr: time() - max by (job) (max_over_time(declog_emergency_timestamp_seconds[1h]) > 0) < 3600
+        labels: {severity: page}
+        annotations:
+          summary: "Operators passed a change with an emergency authorization"
+          runbook: "docs/operations/monitoring.md#declogemergencychange"
       - alert: DeclogLeaderChanges
         expr: quantile by (job) (0.5, changes(declog_term[10m])) > 5
         for: 15m

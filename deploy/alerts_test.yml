@@ -309,3 +309,17 @@ tests:
       - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogEscalationBacklog", alertstate="firing"})'
         eval_time: 100m
         exp_samples: [{labels: '{severity="ticket"}', value: 1}]
+  - name: DeclogEmergencyChange at once, also if only a restarted validator reports the entry
+    interval: 1m
+    input_series:
+      - {series: 'declog_emergency_timestamp_seconds{job="declog", instance="a"}', values: _x30 1800x5 0x90}
+      - {series: 'declog_emergency_timestamp_seconds{job="declog", instance="b"}', values: 0x125}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="DeclogEmergencyChange", alertstate="firing"}[30m])', eval_time: 29m}
+      - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogEmergencyChange", alertstate="firing"})'
+        eval_time: 30m
+        exp_samples: [{labels: '{severity="page"}', value: 1}]
+      - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogEmergencyChange", alertstate="firing"})'
+        eval_time: 80m
+        exp_samples: [{labels: '{severity="page"}', value: 1}]
+      - {expr: 'ALERTS{alertname="DeclogEmergencyChange"}', eval_time: 100m}

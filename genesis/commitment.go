@@ -61,6 +61,8 @@ func commitToConfiguration(sequence uint64, membership *pb.Membership, configura
 		TeamCount: uint64(len(c.teams.records)), TeamRoot: c.teams.root,
 		MembershipDigest: IdentifyMembership(membership), ExemptionsDigest: IdentifyExemptions(configuration.GetExemptions()),
 		ClientGroupsDigest: identifyClientGroups(configuration.GetClientGroups()),
+
+		EmergencyActionsDigest: identifyEmergencyActions(configuration.GetEmergencyActions()),
 	}
 	if holds := configuration.GetLegalHolds(); len(holds) > 0 {
 		digest := signing.Hash("legal-holds", signing.Marshal(&pb.Configuration{LegalHolds: holds}))

@@ -89,7 +89,11 @@ func (l *Log) openExcerpt(certificate *pb.Certificate) (*Log, error) {
 	if err = errors.Join(err, addExcerptAttestors(configuration, certificate), addExcerptTeam(configuration, certificate)); err != nil {
 		return nil, err
 	}
-	return l.compileExcerpt(header.GetSequence(), l.Membership, configuration)
+	opened, err := l.compileExcerpt(header.GetSequence(), l.Membership, configuration)
+	if err == nil {
+		opened.excerptApprovals = excerpt.GetApprovals()
+	}
+	return opened, err
 }
 
 func addExcerptClient(configuration *pb.Configuration, certificate *pb.Certificate) error {

@@ -44,18 +44,20 @@ type Log struct {
 	Leaders     []int
 	Quarantined validatorset.Set
 
-	root            *Log
-	chain           *epochChain
-	cache           *compileCache
-	mode            validationMode // Set only in the root.
-	getCommitment   func() *commitment
-	reviewersByKey  map[string]*Client
-	operatorKeys    map[string]*signing.PublicKey
-	clientsByName   map[string]*Client
-	clientsByKey    map[string]*Client
-	validatorsByKey map[string]int
-	attestorKeys    map[string]*signing.PublicKey
-	domains         []*Domain
+	root           *Log
+	chain          *epochChain
+	cache          *compileCache
+	mode           validationMode // Set only in the root.
+	getCommitment  func() *commitment
+	reviewersByKey map[string]*Client
+	operatorKeys   map[string]*signing.PublicKey
+	// excerptApprovals replaces Version.Approvals in the result of OpenExcerpt.
+	excerptApprovals []*pb.Approval
+	clientsByName    map[string]*Client
+	clientsByKey     map[string]*Client
+	validatorsByKey  map[string]int
+	attestorKeys     map[string]*signing.PublicKey
+	domains          []*Domain
 }
 
 // Domain is a policy with the commit rule that was calibrated for it.

@@ -75,6 +75,9 @@ func (l *Log) CountRequiredSignatures(action *pb.Action) int {
 	if action.GetSuspension() != nil || action.GetLabel() != nil || action.GetRestriction() != nil || action.GetWithdrawal() != nil || GetSigningAttestor(action) != "" {
 		return 1
 	}
+	if authorization := action.GetEmergency(); authorization != nil {
+		return max(int(l.findEmergencyOperators(authorization).GetThreshold()), 1)
+	}
 	if team := l.FindTeam(action.GetResolution().GetTeam()); team != nil {
 		return int(team.GetThreshold())
 	}
@@ -96,6 +99,8 @@ func (l *Log) verifySigners(action *pb.Action, requiredCount int, signatures []*
 	switch {
 	case GetSigningAttestor(action) != "":
 		return l.verifyAttestorAction(action, signatures)
+	case action.GetEmergency() != nil:
+		return l.verifyEmergencySigners(action, requiredCount, signatures)
 	case action.GetResolution().GetTeam() != "":
 		return l.verifyTeamResolution(action, requiredCount, signatures)
 	default:

@@ -123,6 +123,7 @@ func (l *Log) openVersion(version *pb.ConfigurationVersion) (*Log, error) {
 	approved.Clients, approved.Attestors = configuration.GetClients(), configuration.GetAttestors()
 	approved.Policies, approved.Profiles, approved.ObservedDomains = configuration.GetPolicies(), configuration.GetProfiles(), configuration.GetObservedDomains()
 	approved.LegalHolds, approved.Exemptions = configuration.GetLegalHolds(), configuration.GetExemptions()
+	approved.EmergencyActions = configuration.GetEmergencyActions()
 	if !bytes.Equal(signing.Marshal(approved), signing.Marshal(configuration)) {
 		return nil, errors.New("validators, parameters or operators differ from those that operators approved")
 	}

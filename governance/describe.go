@@ -37,6 +37,8 @@ func describeBody(action *pb.Action) []string {
 		return describeRestrictionRelease(body.RestrictionRelease)
 	case *pb.Action_Withdrawal:
 		return []string{fmt.Sprintf("Withdraw the authorization of entry %d, with ID %x.", body.Withdrawal.GetEntryIndex(), body.Withdrawal.GetEntryId())}
+	case *pb.Action_Emergency:
+		return describeEmergency(body.Emergency)
 	case *pb.Action_Label:
 		return []string{fmt.Sprintf("Label entry %d, with proposal %x, as %s.", body.Label.GetEntryIndex(), body.Label.GetProposalId(), verify.DescribeLabel(body.Label))}
 	case *pb.Action_Resolution:
@@ -106,6 +108,11 @@ func describeOperation(operation *pb.Operation) string {
 		return "Set client group " + DescribeClientGroup(body.SetClientGroup) + "."
 	case *pb.Operation_RemoveClientGroup:
 		return fmt.Sprintf("Remove client group %q: each of its clients gets weight 1, priority 0 and no rate limit.", body.RemoveClientGroup)
+	case *pb.Operation_AddEmergencyAction:
+		return fmt.Sprintf("State that the action %q deletes nothing: an emergency authorization can cover it, "+
+			"whatever the legal holds.", body.AddEmergencyAction)
+	case *pb.Operation_RemoveEmergencyAction:
+		return fmt.Sprintf("Remove %q from the emergency actions.", body.RemoveEmergencyAction)
 	case *pb.Operation_PlaceHold:
 		return fmt.Sprintf("Place legal hold %q: entry %d and all later ones are not deleted.", body.PlaceHold.GetName(), body.PlaceHold.GetFirstIndex())
 	case *pb.Operation_ReleaseHold:

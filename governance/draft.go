@@ -52,6 +52,8 @@ func newDraft(state State, signed *pb.SignedAction, groupReceipts []*pb.Certific
 		_, err = verifyWithdrawn(verify.New(state.Log).VerifyCertificate, body.Withdrawal, signed.GetReceipt())
 	case *pb.Action_Label:
 		_, err = verifyLabelled(verify.New(state.Log).VerifyCertificate, body.Label, signed.GetReceipt())
+	case *pb.Action_Emergency:
+		err = state.checkEmergencyDraft(action)
 	}
 	if err == nil {
 		err = cmp.Or(state.CheckNewState(draft.After), draft.openGroup(groupReceipts))

@@ -157,6 +157,10 @@ func (e *editor) applyOperation(operation *pb.Operation) (err error) {
 		e.ReviewerTeams = setNamed(e.ReviewerTeams, body.RegisterTeam, (*pb.ReviewerTeam).GetName)
 	case *pb.Operation_RevokeTeam:
 		e.ReviewerTeams, err = removeNamed(e.ReviewerTeams, "team", body.RevokeTeam, (*pb.ReviewerTeam).GetName)
+	case *pb.Operation_AddEmergencyAction:
+		err = e.addEmergencyAction(body.AddEmergencyAction)
+	case *pb.Operation_RemoveEmergencyAction:
+		err = e.removeEmergencyAction(body.RemoveEmergencyAction)
 	case *pb.Operation_SetClientGroup:
 		e.ClientGroups = setNamed(e.ClientGroups, body.SetClientGroup, (*pb.ClientGroup).GetName)
 	case *pb.Operation_RemoveClientGroup:

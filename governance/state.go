@@ -106,6 +106,8 @@ func (s State) Apply(signed *pb.SignedAction, entryIndex uint64, ledgerTimeMs in
 		next, err = s.applyRedaction(body.Redaction, entryIndex)
 	case *pb.Action_Label:
 		err = s.checkLabel(body.Label, signed.GetReceipt(), ledgerTimeMs)
+	case *pb.Action_Emergency:
+		err = s.checkEmergencyEntry(signed, ledgerTimeMs)
 	}
 	if err = cmp.Or(err, s.checkUnrestricted(action.GetResolution())); err != nil {
 		return s, nil, err
@@ -146,6 +148,8 @@ func (s State) checkForm(signed *pb.SignedAction) error {
 		return s.checkWaiverForm(body.Waiver)
 	case *pb.Action_Restriction, *pb.Action_RestrictionRelease:
 		return genesis.ValidateRestrictions(action)
+	case *pb.Action_Emergency:
+		return genesis.ValidateEmergency(body.Emergency)
 	case *pb.Action_Resolution, *pb.Action_Label, *pb.Action_Redaction, *pb.Action_Withdrawal:
 		return nil
 	default:

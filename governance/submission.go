@@ -15,6 +15,7 @@ import (
 // Validators need no others, and the proofs of epochs and configurations grow with the log. The result shares memory with signed.
 func AbridgeReceipt(signed *pb.SignedAction) *pb.SignedAction {
 	abridged := &pb.SignedAction{Action: signed.GetAction(), Signatures: signed.GetSignatures()}
+	abridged.ExecutorSignature = signed.GetExecutorSignature()
 	if receipt := signed.GetReceipt(); receipt != nil {
 		abridged.Receipt = &pb.Certificate{Entry: receipt.GetEntry(), InclusionProof: receipt.GetInclusionProof(), Checkpoint: receipt.GetCheckpoint()}
 	}

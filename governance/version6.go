@@ -14,7 +14,8 @@ func HasVersion6Field(operation *pb.Operation) bool {
 	profile := operation.GetInstallProfile()
 	return profile.GetDerivationVersion() != 0 || len(profile.GetSampleSecrets()) > 0 ||
 		len(operation.GetDrawSample().GetSecretHash()) > 0 ||
-		operation.GetSetClientGroup() != nil || operation.GetRemoveClientGroup() != ""
+		operation.GetSetClientGroup() != nil || operation.GetRemoveClientGroup() != "" ||
+		operation.GetAddEmergencyAction() != "" || operation.GetRemoveEmergencyAction() != ""
 }
 
 // checkRequiredFields refuses a new operation that lacks a field of version 6.

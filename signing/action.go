@@ -23,6 +23,8 @@ func HashActionKey(action *pb.Action) Digest {
 		return Hash("redaction-key", Marshal(body.Redaction))
 	case *pb.Action_Restriction, *pb.Action_RestrictionRelease:
 		return Hash("restriction-key", Marshal(action))
+	case *pb.Action_Emergency:
+		return Hash("emergency-key", Marshal(action))
 	case *pb.Action_Withdrawal:
 		return Hash("withdrawal-key", binary.BigEndian.AppendUint64(nil, body.Withdrawal.GetEntryIndex()))
 	case *pb.Action_Label:
@@ -56,6 +58,12 @@ func BuildActionMessage(logID Digest, action *pb.Action) Digest {
 	}
 	actionID := HashAction(action)
 	return BuildApprovalMessage(logID, actionID[:], action.GetChange().GetConfigurationDigest())
+}
+
+// BuildExecutorMessage returns what the client of an emergency authorization signs in order to append it.
+func BuildExecutorMessage(logID Digest, action *pb.Action) Digest {
+	actionID := HashAction(action)
+	return Scope{LogID: logID}.BuildMessage("emergency-executor", actionID[:])
 }
 
 // BuildApprovalMessage is BuildActionMessage for a verifier that has the digest of a configuration,

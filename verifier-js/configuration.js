@@ -121,6 +121,7 @@ export function openConfiguration(logId, initial, membership, certificate) {
   return {
     ...initial,
     operators,
+    operator_history: [initial.operators, ...approvals.map((/** @type {Message} */ approval) => approval.operators)],
     parameters: membership.parameters ?? initial.parameters,
     byzantine_count: membership.byzantine_count,
     validators: membership.validators.map((/** @type {Message} */ validator, /** @type {number} */ index) => (

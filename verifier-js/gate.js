@@ -1,12 +1,12 @@
 // The entries that decide whether an authorization passes the gate, as docs/reference/formats.md defines them:
-// restrictions, their releases, withdrawals and the answers to claims.
+// restrictions, their releases, withdrawals, emergency changes and the answers to claims.
 import {verifyOperatorSignatures} from './configuration.js';
 import {buildSignedMessage, hashMessage, requireCondition} from './primitives.js';
 
 /** @import {Message} from './protobuf.js' */
 
 /** @type {Record<string, string>} */
-const actionOutcomes = {restriction: 'restricted', restriction_release: 'restriction_released', withdrawal: 'withdrawn'};
+const actionOutcomes = {restriction: 'restricted', restriction_release: 'restriction_released', withdrawal: 'withdrawn', emergency: 'emergency'};
 /** @type {Record<string, string>} */
 const acceptedOutcomes = {
   CLAIM_KIND_ACQUIRE: 'claimed', CLAIM_KIND_EXEMPT: 'claimed', CLAIM_KIND_APPLIED: 'applied', CLAIM_KIND_FAILED: 'failed', CLAIM_KIND_ABORTED: 'failed',
@@ -37,6 +37,17 @@ function findSigners({operators, attestors}, {restriction, restriction_release: 
 }
 
 /**
+ * Returns the current or earlier OperatorSet that an emergency authorization names.
+ * @param {Message} configuration
+ * @param {Message} authorization
+ */
+function findEmergencySigners({operators, operator_history: history = [operators]}, {operators_digest: digest}) {
+  const signers = history.find((/** @type {Message | null} */ set) => set && hashMessage('operators', 'OperatorSet', set).equals(digest));
+  requireCondition(signers, 'operators_digest names no operators of the log');
+  return signers;
+}
+
+/**
  * Verifies an entry that is in the log, and returns its outcome. The answer to a claim depends on other entries, so only the checkpoint vouches for it.
  * @param {Buffer} logId
  * @param {Message} configuration
@@ -52,10 +63,11 @@ export function verifyGateEntry(logId, configuration, {entry, profile}) {
   }
   const {action, signatures, installed} = entry.governance;
   const [kind, ...otherKinds] = Object.keys(action).filter((name) => !['version', 'reason', 'abandons_rationales'].includes(name) && action[name] !== null);
-  requireCondition(actionOutcomes[kind], 'only restrictions, releases, withdrawals and claims are supported');
+  requireCondition(actionOutcomes[kind], 'only restrictions, releases, withdrawals, emergency changes and claims are supported');
   requireCondition(action.version === 1n && !installed && otherKinds.length === 0 && action.restriction_release?.restrictions.length !== 0, 'the action is malformed');
   requireCondition(!action.withdrawal || action.withdrawal.entry_index < entry.index, 'the withdrawal names a later entry');
   const message = buildSignedMessage(logId, 'action', 0n, hashMessage('action', 'Action', action), Buffer.alloc(0));
-  verifyOperatorSignatures('the action', findSigners(configuration, action), message, signatures);
+  const signers = action.emergency ? findEmergencySigners(configuration, action.emergency) : findSigners(configuration, action);
+  verifyOperatorSignatures('the action', signers, message, signatures);
   return actionOutcomes[kind];
 }

@@ -128,7 +128,7 @@ function openReceipt(genesisJSON, receiptJSON, knownEpochsJSON) {
 }
 
 /**
- * Is verifyReceipt for a restriction, a release, a withdrawal or the answer to a claim. None of them authorizes a change.
+ * Is verifyReceipt for a restriction, a release, a withdrawal, an emergency change or the answer to a claim. None of them authorizes a change.
  * @param {unknown} genesisJSON
  * @param {unknown} receiptJSON
  * @param {unknown[]} knownEpochsJSON

@@ -112,7 +112,9 @@ func (d *Decision) CheckProposal(proposal *pb.Proposal) error {
 // CheckChange returns an error unless the decision is about this change, whose content must be canonical.
 func (d *Decision) CheckChange(change *pb.Change) error {
 	decided := d.GetProposal().GetChange()
-	if decided == nil {
+	if d.Outcome == pb.Outcome_OUTCOME_EMERGENCY {
+		return fmt.Errorf("entry %d records an emergency change, and authorizes nothing", d.Index)
+	} else if decided == nil {
 		return fmt.Errorf("entry %d is a claim or a governance action that concerns no change", d.Index)
 	}
 	if decided.GetAction() != change.GetAction() || decided.GetResource() != change.GetResource() {

@@ -84,6 +84,10 @@ func (v *Verifier) verifyGovernance(log *genesis.Log, entry *pb.Entry) (*Decisio
 		if err := genesis.ValidateRestrictions(action); err != nil {
 			return nil, err
 		}
+	case *pb.Action_Emergency:
+		if err := genesis.ValidateEmergency(body.Emergency); err != nil {
+			return nil, err
+		}
 	case *pb.Action_Resolution:
 		if _, err := genesis.ValidateProposal(body.Resolution.GetProposal()); err != nil {
 			return nil, err
@@ -160,6 +164,13 @@ func (d *Decision) describeAction() string {
 		text = signers + " released " + describeRestrictionRelease(action.GetRestrictionRelease())
 	case pb.Outcome_OUTCOME_WITHDRAWN:
 		text = fmt.Sprintf("%s withdrew the authorization of entry %d", signers, action.GetWithdrawal().GetEntryIndex())
+	case pb.Outcome_OUTCOME_EMERGENCY:
+		change := action.GetEmergency().GetChange()
+		text = fmt.Sprintf("%s let executor %q pass %q on %q without a decision", signers,
+			genesis.FormatExecutor(action.GetEmergency()), change.GetAction(), change.GetResource())
+		if !d.Configuration.HasOperators(action.GetEmergency()) {
+			text += " (the operators have changed since they signed)"
+		}
 	case pb.Outcome_OUTCOME_LABELLED:
 		text = fmt.Sprintf("%s labelled entry %d as %s", signers, action.GetLabel().GetEntryIndex(), DescribeLabel(action.GetLabel()))
 	case pb.Outcome_OUTCOME_SUSPENDED:
@@ -201,6 +212,8 @@ func GetOutcome(entry *pb.Entry) pb.Outcome {
 		return pb.Outcome_OUTCOME_RESTRICTION_RELEASED
 	case action.GetWithdrawal() != nil:
 		return pb.Outcome_OUTCOME_WITHDRAWN
+	case action.GetEmergency() != nil:
+		return pb.Outcome_OUTCOME_EMERGENCY
 	case action.GetLabel() != nil:
 		return pb.Outcome_OUTCOME_LABELLED
 	case action.GetResolution().GetApproved():

@@ -37,7 +37,8 @@ func newRootCommand(app *console.Application) *cobra.Command {
 		readcmd.NewRationaleCommand(app), readcmd.NewRecountCommand(app), readcmd.NewAuditCommand(app), readcmd.NewExportCommand(app), readcmd.NewReportCommand(app), readcmd.NewUICommand(app))
 	addHelpGroup(root, "Govern a log:",
 		governcmd.NewGovernanceCommand(app), governcmd.NewEscalationsCommand(app), governcmd.NewMemberCommand(app), governcmd.NewPolicyCommand(app), governcmd.NewJudgeCommand(app), governcmd.NewCalibrateCommand(app),
-		governcmd.NewSampleCommand(app), governcmd.NewCanaryCommand(app), governcmd.NewLabelCommand(app), governcmd.NewRestrictionsCommand(app), governcmd.NewWithdrawCommand(app), governcmd.NewRedactCommand(app))
+		governcmd.NewSampleCommand(app), governcmd.NewCanaryCommand(app), governcmd.NewLabelCommand(app), governcmd.NewRestrictionsCommand(app), governcmd.NewWithdrawCommand(app), governcmd.NewRedactCommand(app),
+		governcmd.NewEmergencyCommand(app))
 	addHelpGroup(root, "Run validators:",
 		nodecmd.NewKeygenCommand(app), nodecmd.NewGenesisCommand(app), labcmd.NewInitCommand(app), nodecmd.NewFormatCommand(app), nodecmd.NewPreflightCommand(app), nodecmd.NewNodeCommand(app),
 		nodecmd.NewStatusCommand(app), nodecmd.NewCapacityCommand(app), nodecmd.NewRecoverCommand(app), nodecmd.NewSuccessorCommand(app))

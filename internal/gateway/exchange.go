@@ -51,6 +51,8 @@ type exchange struct {
 	firstUncheckedIndex uint64
 	// proposalKey is that of the latest generation that this request has handled.
 	proposalKey string
+	// emergencyID is the action ID of the emergency authorization that this request has passed, or empty.
+	emergencyID string
 }
 
 func (e *exchange) admitCaller() error {
@@ -82,19 +84,26 @@ func (e *exchange) executeCall(c *call, forward forwardFunc) error {
 	} else if len(keys) == 1 && c.idempotencyKey == "" {
 		c.idempotencyKey = keys[0]
 	}
+	if e.emergency != nil {
+		return e.executeWithEmergency(waitCtx, forward)
+	}
+	return e.executeClaimed(waitCtx, forward)
+}
+
+// executeClaimed forwards a write under a claim that the log has granted.
+func (e *exchange) executeClaimed(waitCtx context.Context, forward forwardFunc) error {
 	if err := e.claimCall(waitCtx); err != nil {
+		return err
+	}
+	if err := e.checkEmergencyMark(); err != nil {
+		e.recordUnforwarded(e.grant, e.previous)
 		return err
 	}
 	if err := e.checkLateOverrulings(waitCtx); err != nil {
 		e.recordUnforwarded(e.grant, e.previous)
 		return newClaimAnswer(statusUnavailable, e.grant, "%v: %v", errNotSent, err)
 	}
-	result, err := e.forwardCall(context.WithoutCancel(e.connection), waitCtx, func(ctx context.Context) (outcome, error) { // Canceling it would leave its effect unknown.
-		if err := e.checkWait(); err != nil {
-			return outcome{}, err
-		}
-		return forward(context.WithValue(ctx, writeCheckKey{}, writeCheck{checkLog: e.checkCanceled, checkLocal: e.checkWait}))
-	})
+	result, err := e.forwardWrite(waitCtx, forward, e.checkCanceled)
 	switch {
 	case errors.Is(err, errNotSent):
 		e.recordUnforwarded(e.grant, e.previous)
@@ -105,6 +114,16 @@ func (e *exchange) executeCall(c *call, forward forwardFunc) error {
 	}
 	e.recordOutcome(e.grant, result)
 	return nil
+}
+
+// forwardWrite does not cancel a write that has started, which would leave its effect unknown.
+func (e *exchange) forwardWrite(waitCtx context.Context, forward forwardFunc, checkLog func() error) (outcome, error) {
+	return e.forwardCall(context.WithoutCancel(e.connection), waitCtx, func(ctx context.Context) (outcome, error) {
+		if err := e.checkWait(); err != nil {
+			return outcome{}, err
+		}
+		return forward(context.WithValue(ctx, writeCheckKey{}, writeCheck{checkLog: checkLog, checkLocal: e.checkWait}))
+	})
 }
 
 // claimCall sets e.grant, unless it returns an error.

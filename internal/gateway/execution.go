@@ -81,6 +81,9 @@ func (p *pipeline) readState(ctx context.Context, answer *verify.Decision) (clai
 		}
 		return claimState{answer: answer, last: &verify.Decision{Index: record.GetBlockingIndex(), Entry: &pb.Entry{Claim: &pb.ClaimRecord{Claim: deleted}}}, isDeleted: true}, nil
 	}
+	if err == nil && last.Outcome == pb.Outcome_OUTCOME_EMERGENCY {
+		last = convertEmergencyGrant(last)
+	}
 	isClosed := record.GetDenial() == pb.ClaimDenial_CLAIM_DENIAL_KEY_CLOSED // The gateway's own grant leaves it open.
 	if err == nil && isClosed && last.Outcome == pb.Outcome_OUTCOME_CLAIMED {
 		return claimState{answer: answer, last: last, isForeign: true}, nil

@@ -25,6 +25,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/emergency"
 	"github.com/pilgrim-cloud/declog/governance"
 	attestorserver "github.com/pilgrim-cloud/declog/internal/attestor/server"
 	"github.com/pilgrim-cloud/declog/internal/attestor/source"
@@ -255,6 +256,8 @@ type faultyCluster struct {
 	firstHotTimeMs int64
 	// ledgerTimeMargin replaces that of the instance unless it is 0.
 	ledgerTimeMargin time.Duration
+	// emergencyPath, unless it is empty, is the emergency directory of the instance.
+	emergencyPath string
 	// injectFault runs before and after each submission, claim, query and result. Its error replaces the step or its answer.
 	injectFault func(kind pb.ClaimKind, isAfter bool) error
 }
@@ -375,6 +378,10 @@ func (f *fixture) startFaultyInstance(cluster *faultyCluster, editConfig func(*C
 	}
 	g.pipeline.ledgerTimeMargin = cmp.Or(cluster.ledgerTimeMargin, g.pipeline.ledgerTimeMargin)
 	cluster.Client = require.Value(client.Open(f.clientConfig))
+	if cluster.emergencyPath != "" {
+		directory := require.Value(emergency.OpenPath(cluster.emergencyPath, cluster.GetLog(), f.clientConfig.Client))
+		g.AcceptEmergencies(directory, cluster.Client)
+	}
 	require.NoError(f.t, g.Connect(f.t.Context(), cluster, f.clientConfig.Client))
 	ctx, cancel := context.WithCancel(context.Background())
 	ready, served := make(chan string), make(chan error)

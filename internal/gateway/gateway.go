@@ -68,16 +68,19 @@ func (g *Gateway) Connect(ctx context.Context, cluster Cluster, clientName strin
 	if cluster.GetLog().Genesis.GetSimulation() && !g.config.AllowSimulation {
 		return errors.New("the log is a simulation, whose decisions authorize nothing; set allow_simulation to try the gateway with it")
 	}
-	startCtx, cancel := context.WithTimeout(ctx, startTimeout)
+	startCtx, cancel := context.WithTimeout(ctx, g.pipeline.getStartTimeout())
 	defer cancel()
-	state, err := cluster.GetGovernance(startCtx)
+	log, err := g.pipeline.fetchStartConfiguration(startCtx, cluster)
 	if err != nil {
 		return fmt.Errorf("read the log's configuration: %w", err)
 	}
-	if g.pipeline.cluster, g.pipeline.clientName = cluster, clientName; !g.pipeline.storeRegistration(state.Log) {
+	if g.pipeline.cluster, g.pipeline.clientName = cluster, clientName; !g.pipeline.storeRegistration(log) {
 		return fmt.Errorf("client %q needs the roles proposer, reader and gateway", clientName)
 	}
 	g.pipeline.background.Go(g.pipeline.followRegistration)
+	if g.pipeline.emergency != nil {
+		g.pipeline.background.Go(g.pipeline.followEmergencies)
+	}
 	loaded := make(chan struct{})
 	g.pipeline.background.Go(func() { g.pipeline.followLog(loaded) })
 	select {

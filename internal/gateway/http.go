@@ -113,6 +113,9 @@ func (r *httpRoute) ServeHTTP(response http.ResponseWriter, request *http.Reques
 	if response.Header().Set(statusHeader, string(statusForwarded)); e.authorization != nil {
 		response.Header().Set(entryHeader, strconv.FormatUint(e.authorization.Index, 10))
 	}
+	if e.emergencyID != "" {
+		response.Header().Set(emergencyHeader, e.emergencyID)
+	}
 	response.WriteHeader(upstream.StatusCode)
 	if err := r.paths.copyBody(response, upstream.Body); err != nil {
 		panic(http.ErrAbortHandler) // The caller must not take a truncated body for a whole one.

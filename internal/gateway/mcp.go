@@ -112,6 +112,9 @@ func answerToolCall(e *exchange, upstream *mcpUpstream, parameters *mcp.CallTool
 	if meta[metaStatus] = statusForwarded; e.authorization != nil {
 		meta[metaEntry], meta["declog/timing"] = e.authorization.Index, e.times.formatHeader()
 	}
+	if e.emergencyID != "" {
+		meta[metaEmergency] = e.emergencyID
+	}
 	return &mcp.CallToolResult{Meta: meta, IsError: response.result.IsError, Content: response.result.Content, StructuredContent: response.result.StructuredContent}, nil
 }
 

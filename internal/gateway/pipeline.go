@@ -57,6 +57,7 @@ type pipeline struct {
 	cancellationLimiter *limiter
 	metrics             *metrics
 	logger              *slog.Logger
+	emergency           *emergencyExecutor
 
 	// registration is nil while the client is revoked.
 	registration atomic.Pointer[genesis.Client]

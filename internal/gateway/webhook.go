@@ -67,6 +67,8 @@ func (w *webhook) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		verdict.Result = &metav1.Status{Status: metav1.StatusFailure, Code: int32(code), Message: answer.Error()}
 	} else if verdict.Allowed = true; e.authorization != nil {
 		verdict.AuditAnnotations = map[string]string{"entry": strconv.FormatUint(e.authorization.Index, 10)}
+	} else if e.emergencyID != "" {
+		verdict.AuditAnnotations = map[string]string{"emergency": e.emergencyID}
 	}
 	response.Header().Set("Content-Type", "application/json")
 	_ = stdjson.NewEncoder(response).Encode(admissionv1.AdmissionReview{TypeMeta: review.TypeMeta, Response: verdict}) // It fails only if the caller has disconnected.

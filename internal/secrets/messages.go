@@ -13,7 +13,7 @@ import (
 
 // RulesID names the rules and the decoders of this package, so that a validator can tell whether a client has already
 // run the same scan. TestRulesIDCoversTheSources fails with the new value after each change of them.
-const RulesID = "f7d6aa84104f3084"
+const RulesID = "b99b9586ed23464c"
 
 // ErrSecret is in the error for a message that holds a secret, or content that cannot be scanned.
 var ErrSecret = errors.New("secrets must not enter the log")
@@ -81,6 +81,15 @@ func ScanAction(action *pb.Action) error {
 	}
 	for _, text := range append([]string{action.GetRestriction().GetResource()}, action.GetRestriction().GetActions()...) {
 		if err := s.scanPart("the restriction", []byte(text)); err != nil {
+			return err
+		}
+	}
+	if emergency := action.GetEmergency(); emergency != nil {
+		proposal := &pb.Proposal{
+			Caller: emergency.GetCaller(), ExecutionId: emergency.GetExecutionId(), Change: emergency.GetChange(),
+		}
+		if err := cmp.Or(s.ScanProposal(proposal, nil), s.scanPart("the executor", []byte(emergency.GetDirectoryId())),
+			s.scanPart("the call's arguments", []byte(emergency.GetArguments()))); err != nil {
 			return err
 		}
 	}

@@ -26,7 +26,7 @@ type gateCommand struct {
 	*console.Application
 	cluster                   console.ClusterFlags
 	genesisPath, proposalPath string
-	isOffline                 bool
+	isOffline, isEmergency    bool
 	plan                      planFlags
 	options                   verify.GateOptions
 
@@ -62,6 +62,11 @@ Exit codes: 0 passed, 3 refused, 4 escalated, 2 usage, 1 blocked for another rea
 	flags.StringVar(&g.proposalPath, "proposal", "", "proposal `FILE` with the change to be applied; its evidence is not read")
 	flags.BoolVar(&g.options.AcceptResolution, "accept-resolution", false, "also pass an escalation that operators or reviewers approved")
 	flags.BoolVar(&g.options.AllowSimulation, "allow-simulation", false, "accept a log with simulated judges, such as that of 'declog dev'")
+	flags.BoolVar(&g.isEmergency, "emergency", false,
+		"the argument is an emergency authorization, which needs emergency_directory in --config and no validator")
+	for _, name := range []string{"offline", "terraform-plan", "claim-id", "genesis"} {
+		command.MarkFlagsMutuallyExclusive("emergency", name)
+	}
 	command.MarkFlagsOneRequired("proposal", "terraform-plan")
 	command.MarkFlagsMutuallyExclusive("proposal", "terraform-plan")
 	command.MarkFlagsMutuallyExclusive("offline", "config")
@@ -75,6 +80,8 @@ func (g *gateCommand) runGate(command *cobra.Command, arguments []string) error 
 		return console.NewUsageError("--claim-id is empty")
 	case g.cluster.ConfigPath == "" && (!g.isOffline || g.genesisPath == ""):
 		return console.NewUsageError("expected --config, which claims the authorization once, or --offline with --genesis, which sees no claim or withdrawal")
+	case g.isEmergency:
+		return g.passEmergency(command, arguments[0])
 	}
 	err := g.plan.loadPlan(command.Context())
 	switch {
@@ -111,6 +118,7 @@ func (g *gateCommand) claimChanges(ctx context.Context, cluster *client.Client, 
 	if err := g.checkCertificates(cluster.GetVerifier(), arguments); err != nil || errors.Join(g.failures...) != nil {
 		return err
 	}
+	g.appendEarlierEmergencies(ctx, cluster)
 	precondition := &client.Precondition{Check: func(ctx context.Context) error { return g.checkWorkspace(ctx, cluster) }}
 	if err := precondition.Confirm(ctx); err != nil || len(g.decisions) == 0 {
 		return err

@@ -19,12 +19,13 @@ type recordCommand struct {
 	claimID, note string
 	isApplied     bool
 	isFailed      bool
+	isEmergency   bool
 }
 
 func NewRecordCommand(app *console.Application) *cobra.Command {
 	var record recordCommand
 	command := &cobra.Command{
-		Use:   "record [CERTIFICATE | --terraform-plan FILE] (--applied | --failed) --claim-id ID --config C",
+		Use:   "record [CERTIFICATE | --terraform-plan FILE] (--applied | --failed) (--claim-id ID | --emergency) --config C",
 		Short: "Record whether the changes that a gate passed were applied",
 		Long: `Run this after applying, with the client, the claim ID and the certificate, or the plan and --account, of the gate.
 After --failed, the gate passes again with that claim ID. After --applied, it passes for nobody.
@@ -33,6 +34,9 @@ The claim of a gateway's call needs no certificate. After --failed, the gateway 
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if record.isApplied == record.isFailed {
 				return console.NewUsageError("expected exactly one of --applied and --failed")
+			}
+			if record.isEmergency {
+				return record.recordEmergencyResult(command, app, arguments[0])
 			}
 			if err := record.plan.loadPlan(command.Context()); err != nil {
 				return err
@@ -59,7 +63,11 @@ The claim of a gateway's call needs no certificate. After --failed, the gateway 
 	flags.StringVar(&record.note, "note", "", "`TEXT` for auditors, which stays in the log")
 	flags.BoolVar(&record.isApplied, "applied", false, "all changes were applied")
 	flags.BoolVar(&record.isFailed, "failed", false, "applying failed, possibly after some of the changes")
-	cobra.CheckErr(command.MarkFlagRequired("claim-id"))
+	flags.BoolVar(&record.isEmergency, "emergency", false,
+		"the argument is the emergency authorization that the gate passed; this needs no validator")
+	command.MarkFlagsOneRequired("claim-id", "emergency")
+	command.MarkFlagsMutuallyExclusive("emergency", "claim-id")
+	command.MarkFlagsMutuallyExclusive("emergency", "terraform-plan")
 	return command
 }
 

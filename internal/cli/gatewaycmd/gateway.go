@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/emergency"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/gateway"
 	"github.com/pilgrim-cloud/declog/internal/net/connlimit"
@@ -78,6 +79,11 @@ func runGateway(ctx context.Context, app *console.Application, path, listen, dev
 	}
 	cluster, err := client.Open(clientConfig)
 	if err != nil {
+		return err
+	}
+	if directory, err := emergency.Open(clientConfig); err == nil {
+		instance.AcceptEmergencies(directory, cluster)
+	} else if !errors.Is(err, emergency.ErrDisabled) {
 		return err
 	}
 	if err := instance.Connect(ctx, cluster, clientConfig.Client); err != nil {

@@ -62,6 +62,14 @@ var operationFlags = []operationFlag{
 		lineage, version, err := console.SplitAssignment(value)
 		return &pb.Operation{Body: &pb.Operation_SetJudgeVersion{SetJudgeVersion: &pb.JudgeVersion{Lineage: lineage, Version: version}}}, err
 	}},
+	{"add-emergency-action", "state that `ACTION` deletes nothing, so that an emergency authorization can cover it",
+		func(_ *changeFlags, _ governance.State, action string) (*pb.Operation, error) {
+			return &pb.Operation{Body: &pb.Operation_AddEmergencyAction{AddEmergencyAction: action}}, nil
+		}},
+	{"remove-emergency-action", "undo --add-emergency-action for `ACTION`",
+		func(_ *changeFlags, _ governance.State, action string) (*pb.Operation, error) {
+			return &pb.Operation{Body: &pb.Operation_RemoveEmergencyAction{RemoveEmergencyAction: action}}, nil
+		}},
 	{"release-hold", "end the legal hold `NAME`", func(_ *changeFlags, _ governance.State, name string) (*pb.Operation, error) {
 		return &pb.Operation{Body: &pb.Operation_ReleaseHold{ReleaseHold: name}}, nil
 	}},

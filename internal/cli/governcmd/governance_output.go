@@ -68,9 +68,12 @@ func printDraft(app *console.Application, draft *governance.Draft) error {
 		fmt.Fprintf(&text, "\n  domain %s\n    before: %s\n    after:  %s\n", console.EscapeText(domain.Domain), domain.Before, domain.State)
 	}
 	fmt.Fprintf(&text, "\nsigned by %q; ", report.SignedBy)
-	if report.MissingSignatures > 0 {
+	switch {
+	case report.MissingSignatures > 0:
 		fmt.Fprintf(&text, "needs %d more\n", report.MissingSignatures)
-	} else {
+	case action.GetEmergency() != nil:
+		text.WriteString("ready for its executor\n")
+	default:
 		text.WriteString("ready to submit\n")
 	}
 	_, err := fmt.Fprint(app.Stdout, text.String())
@@ -135,6 +138,9 @@ func printGovernanceStatus(app *console.Application, state governance.State) err
 	}
 	for _, group := range configuration.GetClientGroups() {
 		fmt.Fprintf(table, "  client group:\t%s\n", governance.DescribeClientGroup(group))
+	}
+	if actions := configuration.GetEmergencyActions(); len(actions) > 0 {
+		fmt.Fprintf(table, "  emergency actions:\t%q\n", actions)
 	}
 	for _, team := range configuration.GetReviewerTeams() {
 		fmt.Fprintf(table, "  team:\t%s\n", governance.DescribeTeam(team))

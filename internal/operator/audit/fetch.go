@@ -33,12 +33,15 @@ func FetchExplanation(ctx context.Context, cluster *client.Client, decision *ver
 // FetchExecution returns the claim and the results of a decision or of its approval, or nil if neither authorizes a change.
 func FetchExecution(ctx context.Context, cluster *client.Client, decision *verify.Decision) ([]Summary, error) {
 	decision, err := cluster.FollowEscalation(ctx, decision)
-	if err != nil || decision.Outcome != pb.Outcome_OUTCOME_COMMITTED && decision.Outcome != pb.Outcome_OUTCOME_RESOLVED_APPROVED {
+	if err != nil || !IsAuthorization(decision) && decision.Outcome != pb.Outcome_OUTCOME_EMERGENCY {
 		return nil, err
 	}
 	entries, err := cluster.ListExecution(ctx, decision)
 	if err != nil {
 		return nil, fmt.Errorf("search for the claim of entry %d: %w", decision.Index, err)
+	}
+	if len(entries) == 0 && !IsAuthorization(decision) { // An empty list means that nobody has claimed the entry.
+		return nil, nil
 	}
 	summaries := []Summary{}
 	for _, entry := range entries {

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/protoenum"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -98,6 +99,9 @@ func FormatEnum(value protoreflect.Enum) string { return protoenum.FormatName(va
 // SummarizeDecision returns the summary of any entry.
 func SummarizeDecision(decision *verify.Decision) Summary {
 	record, proposal := decision.Entry.GetDecision(), decision.GetProposal()
+	if proposal == nil {
+		proposal = genesis.GetEmergencyProposal(decision.GetAction().GetEmergency())
+	}
 	summary := Summary{
 		Index:            decision.Index,
 		Outcome:          FormatEnum(decision.Outcome),

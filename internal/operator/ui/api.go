@@ -47,7 +47,8 @@ func (s *Server) getEntry(ctx context.Context, request *http.Request) (any, erro
 	if err != nil {
 		return nil, err
 	}
-	detail := entryDetail{Validators: audit.ListValidatorVotes(decision), Content: string(pretty.Pretty([]byte(decision.GetProposal().GetChange().GetContent())))}
+	content := audit.SummarizeDecision(decision).Change.Content
+	detail := entryDetail{Validators: audit.ListValidatorVotes(decision), Content: string(pretty.Pretty(content))}
 	if describeUnavailability(s.health.Load()) != "" {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, partTimeout)

@@ -88,6 +88,8 @@ func (l *Ledger) trackAuthorizations() {
 			pinned := l.FindConfiguration(entry.GetConfiguration().GetSequence())
 			l.recordCutoff(entry.GetIndex(), pinned)
 			l.trackApproval(entry, pinned)
+		case action.GetEmergency() != nil:
+			l.trackEmergencyHolder(entry)
 		case action.GetSuspension() != nil:
 			l.authorizations.withdrawDomain(action.GetSuspension().GetDomain(), entry.GetIndex())
 		case action.GetChange() != nil:

@@ -86,7 +86,11 @@ func (l *Ledger) getOpenExecutionCount(client string) int64 {
 
 // advanceExecution makes the log's next entry, which accepts claim, the last of its key.
 func (l *Ledger) advanceExecution(claim *pb.Claim, previous *execution) {
-	record := keyRecord{key: getExecutionKey(claim), value: int64(l.frontier.End()) + 1, indexBits: getAuthorizationBits(claim)}
+	l.setLastExecution(claim, previous, l.frontier.End())
+}
+
+func (l *Ledger) setLastExecution(claim *pb.Claim, previous *execution, entryIndex uint64) {
+	record := keyRecord{key: getExecutionKey(claim), value: int64(entryIndex) + 1, indexBits: getAuthorizationBits(claim)}
 	isOpen := claim.GetKind() == pb.ClaimKind_CLAIM_KIND_ACQUIRE
 	if isOpen || claim.GetKind() == pb.ClaimKind_CLAIM_KIND_STARTED {
 		record.indexBits |= acceptsResultFlag

@@ -172,6 +172,9 @@ func (l *Ledger) applyAction(signed *pb.SignedAction, ingress int) error {
 	case label != nil || waiver != nil || signed.GetAction().GetResolution() != nil:
 		l.resolutions.addDigest(keyID, l.getAnswerTimeMs(signed))
 		l.recordOperatorDenial(signed)
+	case action.GetEmergency() != nil:
+		l.resolutions.addDigest(keyID, l.timeMs)
+		l.openEmergencyWrites(entry)
 	case signed.GetAction().GetRedaction() != nil:
 		l.redactedItems, l.redactedBundles = next.RedactedItems, next.RedactedBundles
 	default:

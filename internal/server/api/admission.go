@@ -41,7 +41,7 @@ var allowedRoles = map[string][]pb.Role{
 	declogv1connect.DecisionServiceGetStatusProcedure:        {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR},
 	declogv1connect.DecisionServiceGetConfigurationProcedure: {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR},
 	declogv1connect.DecisionServiceProveConsistencyProcedure: {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR, pb.Role_ROLE_EXECUTOR},
-	declogv1connect.DecisionServiceSubmitActionProcedure:     {pb.Role_ROLE_OPERATOR},
+	declogv1connect.DecisionServiceSubmitActionProcedure:     {pb.Role_ROLE_OPERATOR, pb.Role_ROLE_PROPOSER, pb.Role_ROLE_EXECUTOR},
 	declogv1connect.DecisionServiceSubmitClaimProcedure:      {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_EXECUTOR},
 	declogv1connect.DecisionServiceSetFaultsProcedure:        {pb.Role_ROLE_OPERATOR},
 	declogv1connect.DecisionServiceJudgeCaseProcedure:        {pb.Role_ROLE_OPERATOR},

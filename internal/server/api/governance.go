@@ -75,7 +75,7 @@ func (s *service) loadConfiguration(ctx context.Context, backend *Backend, refer
 }
 
 func (s *service) SubmitAction(ctx context.Context, request *pb.SubmitActionRequest) (*pb.SubmitActionResponse, error) {
-	if err := checkReviewerAction(getCaller(ctx).client, request.GetSignedAction().GetAction()); err != nil {
+	if err := checkSubmitter(getCaller(ctx).client, request.GetSignedAction().GetAction()); err != nil {
 		return nil, err
 	}
 	backend, _, err := getView(s.config)
@@ -104,6 +104,18 @@ func (s *service) SubmitAction(ctx context.Context, request *pb.SubmitActionRequ
 	}
 	certificate, err := s.waitForReceipt(ctx, index)
 	return &pb.SubmitActionResponse{Certificate: certificate}, err
+}
+
+// checkSubmitter limits a client without the operator role to the emergency authorizations that name it.
+func checkSubmitter(client *genesis.Client, action *pb.Action) error {
+	if client.IsReviewer() {
+		return checkReviewerAction(client, action)
+	}
+	if !client.HasRole(pb.Role_ROLE_OPERATOR) && action.GetEmergency().GetClient() != client.Name {
+		return newError(connect.CodePermissionDenied,
+			"client %q needs the operator role for any action but its own emergency authorizations", client.Name)
+	}
+	return nil
 }
 
 // findArchivedAction returns the index of the entry of an action that was refused, or else refusal.

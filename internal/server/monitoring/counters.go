@@ -21,6 +21,8 @@ import (
 type counters struct {
 	decisions, votes, requests   *prometheus.CounterVec
 	submitDuration, syncDuration prometheus.Histogram
+	// emergencyTime is no counter, because the increase of one would be lost in the restart that restores a quorum.
+	emergencyTime prometheus.Gauge
 }
 
 func newCounters(registry *prometheus.Registry) *counters {
@@ -38,6 +40,10 @@ func newCounters(registry *prometheus.Registry) *counters {
 		requests:       newCounterVector("requests_total", "API requests to this validator.", "method", "code"),
 		submitDuration: newHistogram("submit_duration_seconds", "Duration of successful Submit calls, including judge time.", 10*time.Millisecond),
 		syncDuration:   newHistogram("wal_fsync_duration_seconds", "Duration of a write and fsync of the write-ahead log.", 500*time.Microsecond),
+		emergencyTime: factory.NewGauge(prometheus.GaugeOpts{
+			Namespace: namespace, Name: "emergency_timestamp_seconds",
+			Help: "Ledger time of the latest emergency entry that this process has executed, or 0.",
+		}),
 	}
 }
 
@@ -113,6 +119,9 @@ func (c *entryCounter) countEntries(entries []ledger.Entry) {
 	for _, entry := range entries {
 		decision := entry.Entry.GetDecision()
 		if decision == nil {
+			if entry.Entry.GetGovernance().GetAction().GetEmergency() != nil {
+				c.counters.emergencyTime.Set(float64(entry.Entry.GetLedgerTimeMs()) / 1000)
+			}
 			continue
 		}
 		c.countDecision(decisionKind{decision.GetDomain(), decision.GetOutcome(), decision.GetEscalationReason()})

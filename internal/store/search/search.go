@@ -73,12 +73,19 @@ func ListEntryKeys(entry *pb.Entry) [][]byte {
 }
 
 func getProposal(entry *pb.Entry) *pb.Proposal {
-	return cmp.Or(entry.GetDecision().GetSignedProposal().GetProposal(), entry.GetGovernance().GetAction().GetResolution().GetProposal())
+	return cmp.Or(entry.GetDecision().GetSignedProposal().GetProposal(), GetActionProposal(entry))
+}
+
+// GetActionProposal returns the client, the caller and the change of a resolution or an emergency entry, or nil.
+// Such an entry has no domain.
+func GetActionProposal(entry *pb.Entry) *pb.Proposal {
+	action := entry.GetGovernance().GetAction()
+	return cmp.Or(action.GetResolution().GetProposal(), genesis.GetEmergencyProposal(action.GetEmergency()))
 }
 
 func matchesDomain(query *pb.SearchQuery, entry *pb.Entry) bool {
 	decision := entry.GetDecision()
-	return query.GetDomain() == "" || query.GetDomain() == decision.GetDomain() || entry.GetGovernance().GetAction().GetResolution() != nil ||
+	return query.GetDomain() == "" || query.GetDomain() == decision.GetDomain() || GetActionProposal(entry) != nil ||
 		query.GetIncludesUnmatched() && decision != nil && decision.GetDomain() == ""
 }
 

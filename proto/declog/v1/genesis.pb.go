@@ -329,8 +329,10 @@ type Configuration struct {
 	// A client of an earlier protocol version refuses the checkpoints of the epoch. Absent up to version 6.
 	MinVerifierVersion uint32         `protobuf:"varint,51,opt,name=min_verifier_version,json=minVerifierVersion,proto3" json:"min_verifier_version,omitempty"`
 	ClientGroups       []*ClientGroup `protobuf:"bytes,70,rep,name=client_groups,json=clientGroups,proto3" json:"client_groups,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Further values of Change.action that delete nothing, so that an emergency authorization can cover them.
+	EmergencyActions []string `protobuf:"bytes,80,rep,name=emergency_actions,json=emergencyActions,proto3" json:"emergency_actions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -464,6 +466,13 @@ func (x *Configuration) GetMinVerifierVersion() uint32 {
 func (x *Configuration) GetClientGroups() []*ClientGroup {
 	if x != nil {
 		return x.ClientGroups
+	}
+	return nil
+}
+
+func (x *Configuration) GetEmergencyActions() []string {
+	if x != nil {
+		return x.EmergencyActions
 	}
 	return nil
 }
@@ -2196,7 +2205,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"signatures\"N\n" +
 	"\x12SuccessorSignature\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x90\x06\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xbd\x06\n" +
 	"\rConfiguration\x124\n" +
 	"\n" +
 	"validators\x18\x01 \x03(\v2\x14.declog.v1.ValidatorR\n" +
@@ -2219,7 +2228,8 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\x10observed_domains\x18\x1e \x03(\tR\x0fobservedDomains\x12)\n" +
 	"\x10protocol_version\x182 \x01(\rR\x0fprotocolVersion\x120\n" +
 	"\x14min_verifier_version\x183 \x01(\rR\x12minVerifierVersion\x12;\n" +
-	"\rclient_groups\x18F \x03(\v2\x16.declog.v1.ClientGroupR\fclientGroups\"Z\n" +
+	"\rclient_groups\x18F \x03(\v2\x16.declog.v1.ClientGroupR\fclientGroups\x12+\n" +
+	"\x11emergency_actions\x18P \x03(\tR\x10emergencyActions\"Z\n" +
 	"\vOperatorSet\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.declog.v1.OperatorR\amembers\x12\x1c\n" +
 	"\tthreshold\x18\x02 \x01(\rR\tthreshold\"=\n" +

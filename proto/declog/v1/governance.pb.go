@@ -39,6 +39,7 @@ type Action struct {
 	//	*Action_Restriction
 	//	*Action_RestrictionRelease
 	//	*Action_Withdrawal
+	//	*Action_Emergency
 	Body isAction_Body `protobuf_oneof:"body"`
 	// Permits a redaction or a validator's removal that can lose unconverted rationales. Blocks before version 4 drop it.
 	AbandonsRationales bool `protobuf:"varint,45,opt,name=abandons_rationales,json=abandonsRationales,proto3" json:"abandons_rationales,omitempty"`
@@ -187,6 +188,15 @@ func (x *Action) GetWithdrawal() *Withdrawal {
 	return nil
 }
 
+func (x *Action) GetEmergency() *EmergencyAuthorization {
+	if x != nil {
+		if x, ok := x.Body.(*Action_Emergency); ok {
+			return x.Emergency
+		}
+	}
+	return nil
+}
+
 func (x *Action) GetAbandonsRationales() bool {
 	if x != nil {
 		return x.AbandonsRationales
@@ -240,6 +250,11 @@ type Action_Withdrawal struct {
 	Withdrawal *Withdrawal `protobuf:"bytes,44,opt,name=withdrawal,proto3,oneof"`
 }
 
+type Action_Emergency struct {
+	// Since version 6.
+	Emergency *EmergencyAuthorization `protobuf:"bytes,80,opt,name=emergency,proto3,oneof"`
+}
+
 func (*Action_Change) isAction_Body() {}
 
 func (*Action_Suspension) isAction_Body() {}
@@ -259,6 +274,8 @@ func (*Action_Restriction) isAction_Body() {}
 func (*Action_RestrictionRelease) isAction_Body() {}
 
 func (*Action_Withdrawal) isAction_Body() {}
+
+func (*Action_Emergency) isAction_Body() {}
 
 // ConfigurationChange installs the next configuration. It needs the operators' threshold.
 type ConfigurationChange struct {
@@ -354,6 +371,8 @@ type Operation struct {
 	//	*Operation_FinalizeVersion
 	//	*Operation_SetClientGroup
 	//	*Operation_RemoveClientGroup
+	//	*Operation_AddEmergencyAction
+	//	*Operation_RemoveEmergencyAction
 	Body          isOperation_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -630,6 +649,24 @@ func (x *Operation) GetRemoveClientGroup() string {
 	return ""
 }
 
+func (x *Operation) GetAddEmergencyAction() string {
+	if x != nil {
+		if x, ok := x.Body.(*Operation_AddEmergencyAction); ok {
+			return x.AddEmergencyAction
+		}
+	}
+	return ""
+}
+
+func (x *Operation) GetRemoveEmergencyAction() string {
+	if x != nil {
+		if x, ok := x.Body.(*Operation_RemoveEmergencyAction); ok {
+			return x.RemoveEmergencyAction
+		}
+	}
+	return ""
+}
+
 type isOperation_Body interface {
 	isOperation_Body()
 }
@@ -753,6 +790,15 @@ type Operation_RemoveClientGroup struct {
 	RemoveClientGroup string `protobuf:"bytes,71,opt,name=remove_client_group,json=removeClientGroup,proto3,oneof"`
 }
 
+type Operation_AddEmergencyAction struct {
+	// Edit Configuration.emergency_actions.
+	AddEmergencyAction string `protobuf:"bytes,80,opt,name=add_emergency_action,json=addEmergencyAction,proto3,oneof"`
+}
+
+type Operation_RemoveEmergencyAction struct {
+	RemoveEmergencyAction string `protobuf:"bytes,81,opt,name=remove_emergency_action,json=removeEmergencyAction,proto3,oneof"`
+}
+
 func (*Operation_SetPolicy) isOperation_Body() {}
 
 func (*Operation_InstallProfile) isOperation_Body() {}
@@ -804,6 +850,10 @@ func (*Operation_FinalizeVersion) isOperation_Body() {}
 func (*Operation_SetClientGroup) isOperation_Body() {}
 
 func (*Operation_RemoveClientGroup) isOperation_Body() {}
+
+func (*Operation_AddEmergencyAction) isOperation_Body() {}
+
+func (*Operation_RemoveEmergencyAction) isOperation_Body() {}
 
 // Finalization ends a rolling upgrade: the next epoch has the next protocol version. Its validity depends only on the
 // replicated state, so a release orders it without implementing that version.
@@ -1915,8 +1965,10 @@ type ConfigurationHeader struct {
 	ExemptionsDigest []byte `protobuf:"bytes,22,opt,name=exemptions_digest,json=exemptionsDigest,proto3" json:"exemptions_digest,omitempty"`
 	// Empty without groups of clients.
 	ClientGroupsDigest []byte `protobuf:"bytes,23,opt,name=client_groups_digest,json=clientGroupsDigest,proto3" json:"client_groups_digest,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Empty without emergency actions.
+	EmergencyActionsDigest []byte `protobuf:"bytes,80,opt,name=emergency_actions_digest,json=emergencyActionsDigest,proto3" json:"emergency_actions_digest,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ConfigurationHeader) Reset() {
@@ -2050,6 +2102,13 @@ func (x *ConfigurationHeader) GetExemptionsDigest() []byte {
 func (x *ConfigurationHeader) GetClientGroupsDigest() []byte {
 	if x != nil {
 		return x.ClientGroupsDigest
+	}
+	return nil
+}
+
+func (x *ConfigurationHeader) GetEmergencyActionsDigest() []byte {
+	if x != nil {
+		return x.EmergencyActionsDigest
 	}
 	return nil
 }
@@ -2347,7 +2406,7 @@ var File_declog_v1_governance_proto protoreflect.FileDescriptor
 
 const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
-	"\x1adeclog/v1/governance.proto\x12\tdeclog.v1\x1a\x1bdeclog/v1/clientgroup.proto\x1a\x15declog/v1/drift.proto\x1a\x19declog/v1/exemption.proto\x1a\x17declog/v1/genesis.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\x1a\x19declog/v1/redaction.proto\x1a\x1bdeclog/v1/restriction.proto\x1a\x18declog/v1/reviewer.proto\"\xa5\x05\n" +
+	"\x1adeclog/v1/governance.proto\x12\tdeclog.v1\x1a\x1bdeclog/v1/clientgroup.proto\x1a\x15declog/v1/drift.proto\x1a\x19declog/v1/emergency.proto\x1a\x19declog/v1/exemption.proto\x1a\x17declog/v1/genesis.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\x1a\x19declog/v1/redaction.proto\x1a\x1bdeclog/v1/restriction.proto\x1a\x18declog/v1/reviewer.proto\"\xe8\x05\n" +
 	"\x06Action\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x128\n" +
@@ -2366,7 +2425,8 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\x13restriction_release\x18+ \x01(\v2\x1d.declog.v1.RestrictionReleaseH\x00R\x12restrictionRelease\x127\n" +
 	"\n" +
 	"withdrawal\x18, \x01(\v2\x15.declog.v1.WithdrawalH\x00R\n" +
-	"withdrawal\x12/\n" +
+	"withdrawal\x12A\n" +
+	"\temergency\x18P \x01(\v2!.declog.v1.EmergencyAuthorizationH\x00R\temergency\x12/\n" +
 	"\x13abandons_rationales\x18- \x01(\bR\x12abandonsRationalesB\x06\n" +
 	"\x04body\"\x9a\x01\n" +
 	"\x13ConfigurationChange\x12\x1a\n" +
@@ -2374,7 +2434,7 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x14.declog.v1.OperationR\n" +
 	"operations\x121\n" +
-	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\xa1\v\n" +
+	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\x8f\f\n" +
 	"\tOperation\x122\n" +
 	"\n" +
 	"set_policy\x18\x01 \x01(\v2\x11.declog.v1.PolicyH\x00R\tsetPolicy\x12=\n" +
@@ -2408,7 +2468,9 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\x0eset_parameters\x183 \x01(\v2\x15.declog.v1.ParametersH\x00R\rsetParameters\x12D\n" +
 	"\x10finalize_version\x184 \x01(\v2\x17.declog.v1.FinalizationH\x00R\x0ffinalizeVersion\x12B\n" +
 	"\x10set_client_group\x18F \x01(\v2\x16.declog.v1.ClientGroupH\x00R\x0esetClientGroup\x120\n" +
-	"\x13remove_client_group\x18G \x01(\tH\x00R\x11removeClientGroupB\x06\n" +
+	"\x13remove_client_group\x18G \x01(\tH\x00R\x11removeClientGroup\x122\n" +
+	"\x14add_emergency_action\x18P \x01(\tH\x00R\x12addEmergencyAction\x128\n" +
+	"\x17remove_emergency_action\x18Q \x01(\tH\x00R\x15removeEmergencyActionB\x06\n" +
 	"\x04body\"\x81\x01\n" +
 	"\fFinalization\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
@@ -2497,7 +2559,7 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\ventry_index\x18\x02 \x01(\x04R\n" +
 	"entryIndex\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xdf\x04\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\x99\x05\n" +
 	"\x13ConfigurationHeader\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\x0ejudge_versions\x18\x02 \x03(\v2\x17.declog.v1.JudgeVersionR\rjudgeVersions\x12 \n" +
@@ -2517,7 +2579,8 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\x11membership_digest\x18\x14 \x01(\fR\x10membershipDigest\x12,\n" +
 	"\x12legal_holds_digest\x18\x15 \x01(\fR\x10legalHoldsDigest\x12+\n" +
 	"\x11exemptions_digest\x18\x16 \x01(\fR\x10exemptionsDigest\x120\n" +
-	"\x14client_groups_digest\x18\x17 \x01(\fR\x12clientGroupsDigest\"Q\n" +
+	"\x14client_groups_digest\x18\x17 \x01(\fR\x12clientGroupsDigest\x128\n" +
+	"\x18emergency_actions_digest\x18P \x01(\fR\x16emergencyActionsDigest\"Q\n" +
 	"\x05Route\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x120\n" +
 	"\atargets\x18\x02 \x03(\v2\x16.declog.v1.RouteTargetR\atargets\"u\n" +
@@ -2589,22 +2652,23 @@ var file_declog_v1_governance_proto_goTypes = []any{
 	(*Redaction)(nil),              // 28: declog.v1.Redaction
 	(*Restriction)(nil),            // 29: declog.v1.Restriction
 	(*RestrictionRelease)(nil),     // 30: declog.v1.RestrictionRelease
-	(*Policy)(nil),                 // 31: declog.v1.Policy
-	(*Profile)(nil),                // 32: declog.v1.Profile
-	(*Client)(nil),                 // 33: declog.v1.Client
-	(*Attestor)(nil),               // 34: declog.v1.Attestor
-	(*ReviewerTeam)(nil),           // 35: declog.v1.ReviewerTeam
-	(*LegalHold)(nil),              // 36: declog.v1.LegalHold
-	(*ExemptionList)(nil),          // 37: declog.v1.ExemptionList
-	(*Parameters)(nil),             // 38: declog.v1.Parameters
-	(*ClientGroup)(nil),            // 39: declog.v1.ClientGroup
-	(*Operator)(nil),               // 40: declog.v1.Operator
-	(*Validator)(nil),              // 41: declog.v1.Validator
-	(*DriftEvidence)(nil),          // 42: declog.v1.DriftEvidence
-	(*Proposal)(nil),               // 43: declog.v1.Proposal
-	(*Configuration)(nil),          // 44: declog.v1.Configuration
-	(*Membership)(nil),             // 45: declog.v1.Membership
-	(*OperatorSet)(nil),            // 46: declog.v1.OperatorSet
+	(*EmergencyAuthorization)(nil), // 31: declog.v1.EmergencyAuthorization
+	(*Policy)(nil),                 // 32: declog.v1.Policy
+	(*Profile)(nil),                // 33: declog.v1.Profile
+	(*Client)(nil),                 // 34: declog.v1.Client
+	(*Attestor)(nil),               // 35: declog.v1.Attestor
+	(*ReviewerTeam)(nil),           // 36: declog.v1.ReviewerTeam
+	(*LegalHold)(nil),              // 37: declog.v1.LegalHold
+	(*ExemptionList)(nil),          // 38: declog.v1.ExemptionList
+	(*Parameters)(nil),             // 39: declog.v1.Parameters
+	(*ClientGroup)(nil),            // 40: declog.v1.ClientGroup
+	(*Operator)(nil),               // 41: declog.v1.Operator
+	(*Validator)(nil),              // 42: declog.v1.Validator
+	(*DriftEvidence)(nil),          // 43: declog.v1.DriftEvidence
+	(*Proposal)(nil),               // 44: declog.v1.Proposal
+	(*Configuration)(nil),          // 45: declog.v1.Configuration
+	(*Membership)(nil),             // 46: declog.v1.Membership
+	(*OperatorSet)(nil),            // 47: declog.v1.OperatorSet
 }
 var file_declog_v1_governance_proto_depIdxs = []int32{
 	1,  // 0: declog.v1.Action.change:type_name -> declog.v1.ConfigurationChange
@@ -2617,54 +2681,55 @@ var file_declog_v1_governance_proto_depIdxs = []int32{
 	29, // 7: declog.v1.Action.restriction:type_name -> declog.v1.Restriction
 	30, // 8: declog.v1.Action.restriction_release:type_name -> declog.v1.RestrictionRelease
 	13, // 9: declog.v1.Action.withdrawal:type_name -> declog.v1.Withdrawal
-	2,  // 10: declog.v1.ConfigurationChange.operations:type_name -> declog.v1.Operation
-	31, // 11: declog.v1.Operation.set_policy:type_name -> declog.v1.Policy
-	32, // 12: declog.v1.Operation.install_profile:type_name -> declog.v1.Profile
-	33, // 13: declog.v1.Operation.register_client:type_name -> declog.v1.Client
-	9,  // 14: declog.v1.Operation.scope_client:type_name -> declog.v1.ClientScope
-	34, // 15: declog.v1.Operation.register_attestor:type_name -> declog.v1.Attestor
-	10, // 16: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
-	14, // 17: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
-	5,  // 18: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorChange
-	35, // 19: declog.v1.Operation.register_team:type_name -> declog.v1.ReviewerTeam
-	7,  // 20: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
-	36, // 21: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
-	37, // 22: declog.v1.Operation.set_exemptions:type_name -> declog.v1.ExemptionList
-	4,  // 23: declog.v1.Operation.draw_sample:type_name -> declog.v1.SampleDraw
-	38, // 24: declog.v1.Operation.set_parameters:type_name -> declog.v1.Parameters
-	3,  // 25: declog.v1.Operation.finalize_version:type_name -> declog.v1.Finalization
-	39, // 26: declog.v1.Operation.set_client_group:type_name -> declog.v1.ClientGroup
-	6,  // 27: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
-	40, // 28: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
-	8,  // 29: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
-	41, // 30: declog.v1.Member.validator:type_name -> declog.v1.Validator
-	42, // 31: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
-	43, // 32: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
-	0,  // 33: declog.v1.Governance.action:type_name -> declog.v1.Action
-	16, // 34: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
-	18, // 35: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
-	44, // 36: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
-	19, // 37: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
-	45, // 38: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
-	46, // 39: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
-	16, // 40: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
-	10, // 41: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
-	23, // 42: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
-	21, // 43: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
-	19, // 44: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
-	33, // 45: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
-	25, // 46: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
-	22, // 47: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
-	25, // 48: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
-	31, // 49: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
-	34, // 50: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
-	35, // 51: declog.v1.ConfigurationExcerpt.team:type_name -> declog.v1.ReviewerTeam
-	25, // 52: declog.v1.ConfigurationExcerpt.team_proof:type_name -> declog.v1.LeafProof
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	31, // 10: declog.v1.Action.emergency:type_name -> declog.v1.EmergencyAuthorization
+	2,  // 11: declog.v1.ConfigurationChange.operations:type_name -> declog.v1.Operation
+	32, // 12: declog.v1.Operation.set_policy:type_name -> declog.v1.Policy
+	33, // 13: declog.v1.Operation.install_profile:type_name -> declog.v1.Profile
+	34, // 14: declog.v1.Operation.register_client:type_name -> declog.v1.Client
+	9,  // 15: declog.v1.Operation.scope_client:type_name -> declog.v1.ClientScope
+	35, // 16: declog.v1.Operation.register_attestor:type_name -> declog.v1.Attestor
+	10, // 17: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
+	14, // 18: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
+	5,  // 19: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorChange
+	36, // 20: declog.v1.Operation.register_team:type_name -> declog.v1.ReviewerTeam
+	7,  // 21: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
+	37, // 22: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
+	38, // 23: declog.v1.Operation.set_exemptions:type_name -> declog.v1.ExemptionList
+	4,  // 24: declog.v1.Operation.draw_sample:type_name -> declog.v1.SampleDraw
+	39, // 25: declog.v1.Operation.set_parameters:type_name -> declog.v1.Parameters
+	3,  // 26: declog.v1.Operation.finalize_version:type_name -> declog.v1.Finalization
+	40, // 27: declog.v1.Operation.set_client_group:type_name -> declog.v1.ClientGroup
+	6,  // 28: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
+	41, // 29: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
+	8,  // 30: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
+	42, // 31: declog.v1.Member.validator:type_name -> declog.v1.Validator
+	43, // 32: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
+	44, // 33: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
+	0,  // 34: declog.v1.Governance.action:type_name -> declog.v1.Action
+	16, // 35: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
+	18, // 36: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
+	45, // 37: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
+	19, // 38: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
+	46, // 39: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
+	47, // 40: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
+	16, // 41: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
+	10, // 42: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
+	23, // 43: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
+	21, // 44: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
+	19, // 45: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
+	34, // 46: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
+	25, // 47: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
+	22, // 48: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
+	25, // 49: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
+	32, // 50: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
+	35, // 51: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
+	36, // 52: declog.v1.ConfigurationExcerpt.team:type_name -> declog.v1.ReviewerTeam
+	25, // 53: declog.v1.ConfigurationExcerpt.team_proof:type_name -> declog.v1.LeafProof
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_governance_proto_init() }
@@ -2674,6 +2739,7 @@ func file_declog_v1_governance_proto_init() {
 	}
 	file_declog_v1_clientgroup_proto_init()
 	file_declog_v1_drift_proto_init()
+	file_declog_v1_emergency_proto_init()
 	file_declog_v1_exemption_proto_init()
 	file_declog_v1_genesis_proto_init()
 	file_declog_v1_outage_proto_init()
@@ -2692,6 +2758,7 @@ func file_declog_v1_governance_proto_init() {
 		(*Action_Restriction)(nil),
 		(*Action_RestrictionRelease)(nil),
 		(*Action_Withdrawal)(nil),
+		(*Action_Emergency)(nil),
 	}
 	file_declog_v1_governance_proto_msgTypes[2].OneofWrappers = []any{
 		(*Operation_SetPolicy)(nil),
@@ -2720,6 +2787,8 @@ func file_declog_v1_governance_proto_init() {
 		(*Operation_FinalizeVersion)(nil),
 		(*Operation_SetClientGroup)(nil),
 		(*Operation_RemoveClientGroup)(nil),
+		(*Operation_AddEmergencyAction)(nil),
+		(*Operation_RemoveEmergencyAction)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -57,6 +57,8 @@ const (
 	Outcome_OUTCOME_RESTRICTED           Outcome = 70
 	Outcome_OUTCOME_RESTRICTION_RELEASED Outcome = 71
 	Outcome_OUTCOME_WITHDRAWN            Outcome = 72
+	// Since version 6: the outcome of the governance entry of an emergency authorization. It authorizes nothing.
+	Outcome_OUTCOME_EMERGENCY Outcome = 80
 )
 
 // Enum value maps for Outcome.
@@ -87,6 +89,7 @@ var (
 		70: "OUTCOME_RESTRICTED",
 		71: "OUTCOME_RESTRICTION_RELEASED",
 		72: "OUTCOME_WITHDRAWN",
+		80: "OUTCOME_EMERGENCY",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":          0,
@@ -114,6 +117,7 @@ var (
 		"OUTCOME_RESTRICTED":           70,
 		"OUTCOME_RESTRICTION_RELEASED": 71,
 		"OUTCOME_WITHDRAWN":            72,
+		"OUTCOME_EMERGENCY":            80,
 	}
 )
 
@@ -457,9 +461,11 @@ type SignedAction struct {
 	Action     *Action                `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
 	Signatures []*OperatorSignature   `protobuf:"bytes,2,rep,name=signatures,proto3" json:"signatures,omitempty"`
 	// The receipt of the entry that a resolution or a label concerns.
-	Receipt       *Certificate `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Receipt *Certificate `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// By the client of an emergency authorization. The ledger needs it if the operators who signed are replaced.
+	ExecutorSignature []byte `protobuf:"bytes,4,opt,name=executor_signature,json=executorSignature,proto3" json:"executor_signature,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SignedAction) Reset() {
@@ -509,6 +515,13 @@ func (x *SignedAction) GetSignatures() []*OperatorSignature {
 func (x *SignedAction) GetReceipt() *Certificate {
 	if x != nil {
 		return x.Receipt
+	}
+	return nil
+}
+
+func (x *SignedAction) GetExecutorSignature() []byte {
+	if x != nil {
+		return x.ExecutorSignature
 	}
 	return nil
 }
@@ -1908,13 +1921,14 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x1crationale_ciphertexts_digest\x18\x13 \x01(\fR\x1arationaleCiphertextsDigest\x12)\n" +
 	"\x06credit\x18\x17 \x01(\v2\x11.declog.v1.CreditR\x06credit\x12\x1f\n" +
 	"\vmax_version\x18\x1e \x01(\rR\n" +
-	"maxVersion\"\xa9\x01\n" +
+	"maxVersion\"\xd8\x01\n" +
 	"\fSignedAction\x12)\n" +
 	"\x06action\x18\x01 \x01(\v2\x11.declog.v1.ActionR\x06action\x12<\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\v2\x1c.declog.v1.OperatorSignatureR\n" +
 	"signatures\x120\n" +
-	"\areceipt\x18\x03 \x01(\v2\x16.declog.v1.CertificateR\areceipt\"L\n" +
+	"\areceipt\x18\x03 \x01(\v2\x16.declog.v1.CertificateR\areceipt\x12-\n" +
+	"\x12executor_signature\x18\x04 \x01(\fR\x11executorSignature\"L\n" +
 	"\n" +
 	"ActionPart\x12\x16\n" +
 	"\x06offset\x18d \x01(\rR\x06offset\x12\x12\n" +
@@ -2043,7 +2057,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\vBallotProof\x12/\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x17.declog.v1.SignedBallotR\x06ballot\x12\x1f\n" +
 	"\vattempt_ids\x18\x02 \x03(\fR\n" +
-	"attemptIds*\xdc\x04\n" +
+	"attemptIds*\xf3\x04\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
@@ -2069,7 +2083,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x0fOUTCOME_QUERIED\x10C\x12\x16\n" +
 	"\x12OUTCOME_RESTRICTED\x10F\x12 \n" +
 	"\x1cOUTCOME_RESTRICTION_RELEASED\x10G\x12\x15\n" +
-	"\x11OUTCOME_WITHDRAWN\x10H*\xe7\x03\n" +
+	"\x11OUTCOME_WITHDRAWN\x10H\x12\x15\n" +
+	"\x11OUTCOME_EMERGENCY\x10P*\xe7\x03\n" +
 	"\x10EscalationReason\x12!\n" +
 	"\x1dESCALATION_REASON_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eESCALATION_REASON_UNCALIBRATED\x10\x01\x12%\n" +

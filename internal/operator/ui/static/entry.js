@@ -133,7 +133,7 @@ function renderAction({ effects, operators, escalation_index: escalationIndex })
  * @param {() => Promise<Rationale[]>} fetchRationales
  */
 export function renderEntry(entry, fetchRationales) {
-  const facts = [entry.domain && `domain ${entry.domain}`, entry.client && `${entry.claim ? "signed" : "proposed"} by ${entry.client}`, entry.caller && `for the caller ${entry.caller}`,
+  const facts = [entry.domain && `domain ${entry.domain}`, entry.client && `${entry.claim ? "signed" : entry.outcome === "emergency" ? "passed" : "proposed"} by ${entry.client}`, entry.caller && `for the caller ${entry.caller}`,
     `${formatTime(entry.time)} UTC`,
     `verified against a checkpoint of ${formatNumber(entry.log_size)} entries`];
   return [

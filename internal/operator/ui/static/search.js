@@ -4,7 +4,7 @@ import { renderEntries } from "./lists.js";
 /** The text filters, each with its placeholder. */
 const FILTERS = { resource: "firewall/*", action: "firewall.*", domain: "", client: "", caller: "", since: "2027-01-31", until: "2027-01-31T12:00:00Z" };
 const OUTCOMES = ["committed", "refused", "escalated", "resolved_approved", "resolved_denied", "claimed", "already_claimed", "claim_denied", "applied", "failed", "unconfirmed", "queried",
-  "configured", "suspended", "labelled", "redacted", "restricted", "restriction_released", "withdrawn", "outage", "outage_ended", "waiver", "canary", "observed"];
+  "configured", "suspended", "labelled", "redacted", "restricted", "restriction_released", "withdrawn", "emergency", "outage", "outage_ended", "waiver", "canary", "observed"];
 
 /** @param {URLSearchParams} parameters */
 export function renderSearchForm(parameters) {

@@ -64,8 +64,8 @@ func ListIndexKeys(encoded wire.View) ([][]byte, error) {
 	if decision == nil {
 		entry, err := DecodeEntry(encoded)
 		keys := append(search.ListEntryKeys(entry), search.ListUnfilteredEntryKeys(entry)...)
-		if resolution := entry.GetGovernance().GetAction().GetResolution(); resolution != nil {
-			keys = append(keys, search.ListDomainAndActionKeys("", resolution.GetProposal().GetChange().GetAction())...)
+		if proposal := search.GetActionProposal(entry); proposal != nil {
+			keys = append(keys, search.ListDomainAndActionKeys("", proposal.GetChange().GetAction())...)
 		}
 		return keys, err
 	}
