@@ -189,6 +189,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Restrictions on unmapped and exempt Terraform changes](decisions/terraform-affected-names.md)
 - [Decisions during the application of a plan](decisions/terraform-apply.md)
 - [The gateway](decisions/gateway.md)
+- [Emergency authorizations](decisions/emergency-authorizations.md)
 - [Faults that a test of the gateway found](decisions/gateway-review.md)
 - [Evidence from sources of record](decisions/attestors.md)
 - [The gateway role and the caller of a proposal](decisions/gateway-role.md)
