@@ -24,4 +24,6 @@ That was not tried. It covers only evidence from the new `attest`, and objects o
 
 **A model that did not write the fix got past it with a renaming.** `declog plan` of an update of `aws_db_instance` from the identifier `old` to `new` affects only the old ARN, and an update wrote no key. The ledger's own test showed that evidence of an absence then passes.
 An approved update now writes the key too, because no table says which updates rename an object or add an inline one. The cost is that it outdates all evidence without the statement. A deletion still writes none.
-A creation that the judges commit writes only the names that its attestations have, like every committed change. Otherwise any proposer could outdate the evidence of others.
+
+**A creation that the judges commit wrote no key at first**, so that no proposer could outdate the evidence of others. That left the wrong pass for every attested rule or grant that a plan creates.
+It now writes the key under the condition under which any change writes its resource: an attestation names it. A proposer with such an attestation can delay only evidence that rests on an absence. The test is `TestCommittedCreationOutdatesEvidenceIfItIsAttested`.

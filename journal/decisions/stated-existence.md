@@ -36,4 +36,4 @@ Each is a test: an ID outside AWS, a subtree, a part, a replacement, a statement
 
 ## Remainder
 
-A creation that was approved before the upgrade writes no key, for one execution window. A creation that commits without operators writes only what its attestations name, as before.
+A creation that was approved before the upgrade writes no key, for one execution window. A commit without any attestation for its resource writes no key at all, whatever its kind. An attested one [writes this key too](../bugs/v5-300-creation-lacks-its-arn.md).

@@ -12,9 +12,9 @@ import (
 
 // A plan does not know the identifier of an object that it creates or renames, so the change cannot write that name.
 //
-// Invariant since version 6: every approved Terraform creation or update writes creationKey, and every dependency
-// reads it unless
-// its attestation has justification.ExistenceDependency. No creation can outdate a fact about an object that exists.
+// Invariant: a Terraform creation or update writes creationKey whenever it writes its own resource, that is, if an
+// attestor or the operators have named that. Every dependency reads the key, unless its attestation has
+// justification.ExistenceDependency, because no creation can outdate a fact about an object that exists.
 
 var (
 	// creationKey is not the fingerprint of any name, so a proposer cannot write it by its choice of a resource.
@@ -36,7 +36,7 @@ func (item *itemSummary) statesExistence() bool {
 
 // addCreationFacts follows addEvidence.
 func (f *footprint) addCreationFacts(change *pb.Change) {
-	f.isCreation = f.escalationEnd != 0 && genesis.MayCreateName(change)
+	f.isCreation = (f.attestedAtMs != 0 || f.escalationEnd != 0) && genesis.MayCreateName(change)
 	f.dependencies = slices.DeleteFunc(f.dependencies, func(d dependency) bool { return d.key == existenceFingerprint })
 }
 

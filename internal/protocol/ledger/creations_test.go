@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -64,6 +66,31 @@ func TestCreationOutdatesEvidenceThatDoesNotStateExistence(t *testing.T) {
 			h.requireClaim(accepted, proposerName, commitReader())
 		})
 	}
+}
+
+// V5-300.
+func TestCommittedCreationOutdatesEvidenceIfItIsAttested(t *testing.T) {
+	t.Parallel()
+	h := newClaimHarness(t)
+	commitCreation := func(resource string, items ...*pb.Item) uint64 {
+		proposal := newProposal(resource, resource)
+		proposal.Change.Content = strings.Replace(
+			proposal.Change.Content, `"to_port"`, `"terraform":{"operations":["create"]},"to_port"`, 1)
+		attempt := h.newAttempt(proposal, 60_000)
+		attempt.EvidenceSummary = bundle.SummarizeEvidence(&pb.Manifest{Items: items}, resource)
+		id := h.admitAttempt(0, attempt)
+		h.queueEvidence(id)
+		h.queueVote(h.online, id, newEndorsement(""))
+		return h.executeBlock(0).Entries[0].Entry.GetIndex()
+	}
+	first, second := h.commitDependent("first", absentARN), h.commitDependent("second", absentARN)
+	stated := h.commitDependent("stated", absentARN, exists)
+	h.applyChanges(commitCreation("unattested"))
+	h.applyChanges(first)
+	creation := commitCreation("attested", h.attestItem("attested"))
+	h.applyChanges(creation)
+	h.requireBlocked(conflict, creation, second)
+	h.applyChanges(stated)
 }
 
 func TestCreationOutdatesNothingBeforeVersion6(t *testing.T) {
