@@ -85,12 +85,23 @@ func newConfig(key signing.Key, accept func(publicKey []byte) error) (*tls.Confi
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: tlsSigner{key}}},
 		// Full-size records from the start: fewer system calls for evidence bundles.
 		DynamicRecordSizingDisabled: true,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			peerKey := GetPeerKey(&state)
-			if peerKey == nil {
-				return errors.New("peer presented no Ed25519 certificate")
-			}
-			return accept(peerKey)
-		},
+		VerifyConnection:            newKeyCheck(accept),
 	}, nil
+}
+
+// CloneForPeer returns a copy of a configuration of this package with another accept. That saves a new certificate.
+func CloneForPeer(config *tls.Config, accept func(publicKey []byte) error) *tls.Config {
+	clone := config.Clone()
+	clone.VerifyConnection = newKeyCheck(accept)
+	return clone
+}
+
+func newKeyCheck(accept func(publicKey []byte) error) func(tls.ConnectionState) error {
+	return func(state tls.ConnectionState) error {
+		peerKey := GetPeerKey(&state)
+		if peerKey == nil {
+			return errors.New("peer presented no Ed25519 certificate")
+		}
+		return accept(peerKey)
+	}
 }

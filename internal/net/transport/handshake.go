@@ -24,9 +24,11 @@ const handshakeTimeout, maxHandshakeTimeout = 3 * time.Second, 30 * time.Second
 // handshaker authenticates connections. The ALPN protocol names the log, the epoch and the lane. The epoch
 // determines the protocol version, so the number in the ALPN protocol only excludes the releases before 0.6.
 type handshaker struct {
-	config        Config
-	protocols     []string
-	serverConfig  *tls.Config
+	config       Config
+	protocols    []string
+	serverConfig *tls.Config
+	// clientConfig accepts no server, and is the base of clientConfigs.
+	clientConfig  *tls.Config
 	clientConfigs [][laneCount]*tls.Config
 	// inboundSlots has an element for each inbound connection that is not authenticated.
 	inboundSlots chan struct{}
@@ -61,19 +63,20 @@ func newHandshaker(config Config) (*handshaker, error) {
 		}
 		return h.serverConfig, nil
 	}
+	h.clientConfig, err = identity.NewClientConfig(config.Key, func([]byte) error { return errors.ErrUnsupported })
+	if err != nil {
+		return nil, err
+	}
 	for index, peer := range config.Peers {
 		if !config.shouldDial(config.Self, index) {
 			continue
 		}
-		clientConfig, err := identity.NewClientConfig(config.Key, func(publicKey []byte) error {
+		clientConfig := identity.CloneForPeer(h.clientConfig, func(publicKey []byte) error {
 			if !bytes.Equal(publicKey, peer.PublicKey) {
 				return fmt.Errorf("%s presented key %x, expected the key of %s", peer.Address, publicKey, peer.Name)
 			}
 			return nil
 		})
-		if err != nil {
-			return nil, err
-		}
 		for lane, protocol := range h.protocols {
 			h.clientConfigs[index][lane] = cloneWithProtocols(clientConfig, protocol)
 		}

@@ -50,12 +50,22 @@ func (m *VersionMonitor) Run(ctx context.Context) {
 		if index != config.Self && !peer.HasDeparted && !config.Peers[config.Self].HasDeparted {
 			probes.Go(func() {
 				for delay := firstProbeDelay; clock.Sleep(ctx, delay); delay = probeInterval {
+					// While a committee connects on few cores, each probe would delay a handshake.
+					for end := time.Now().Add(probeInterval); m.isConnecting(index) && time.Now().Before(end); {
+						if !clock.Sleep(ctx, firstProbeDelay) {
+							return
+						}
+					}
 					m.checkPeer(ctx, index)
 				}
 			})
 		}
 	}
 	probes.Wait()
+}
+
+func (m *VersionMonitor) isConnecting(index int) bool {
+	return !m.transport.IsConnected(index) && m.transport.handshaker.hasRecentSuccess()
 }
 
 func (m *VersionMonitor) checkPeer(ctx context.Context, index int) {
@@ -80,15 +90,12 @@ func (m *VersionMonitor) checkPeer(ctx context.Context, index int) {
 // an epoch.
 func (m *VersionMonitor) probeVersion(ctx context.Context, address string, publicKey []byte) int {
 	config := &m.transport.config
-	tlsConfig, err := identity.NewClientConfig(config.Key, func(presented []byte) error {
+	tlsConfig := identity.CloneForPeer(m.transport.handshaker.clientConfig, func(presented []byte) error {
 		if !bytes.Equal(presented, publicKey) {
 			return errors.New("the server has another key")
 		}
 		return nil
 	})
-	if err != nil {
-		return 0
-	}
 	tlsConfig.Certificates = nil
 	versions := map[string]int{}
 	for version := 1; version < signing.BaseVersion; version++ {

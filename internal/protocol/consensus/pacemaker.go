@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -66,11 +67,26 @@ func (c *Core) handleComplaint(signer int, complaint *pb.Complaint) {
 			complaints.remove(complainer)
 		}
 	}
-	if c.verifyThreshold(complaints, c.committee.GetFaultTolerance()+1) {
+	if c.verifyThreshold(complaints, c.getComplaintThreshold()) {
 		certificate := &pb.ComplaintCertificate{Term: c.term}
 		certificate.Signers, certificate.Signatures = complaints.encode()
 		c.adoptComplaintCertificate(certificate)
 	}
+}
+
+// getComplaintThreshold returns t+1, except for a while after a start. A validator that completes its recovery in an
+// abandoned term must skip the first round of the next. If all have started together, t+1 complaints would thus leave
+// that round without a quorum, whereas a quorum of complainers has recovered and can vote in it.
+func (c *Core) getComplaintThreshold() int {
+	r, threshold := &c.recovery, c.committee.GetFaultTolerance()+1
+	isStarting := !r.isComplete || c.term == r.skippedView.term && !c.getNextView().isAfter(r.skippedView)
+	if !isStarting || c.pacemaker.complaints.signers.Count() < threshold {
+		return threshold
+	}
+	if r.quorumAwaitedUntil = cmp.Or(r.quorumAwaitedUntil, c.now+c.timers.leader); c.now < r.quorumAwaitedUntil {
+		return c.committee.GetQuorumSize()
+	}
+	return threshold
 }
 
 func (c *Core) advancePacemaker() {

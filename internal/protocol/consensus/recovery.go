@@ -31,6 +31,8 @@ type recovery struct {
 	isComplete bool
 	// isJointStart reports that a quorum of the replies, with the replica itself, came from recovering validators.
 	isJointStart bool
+	// quorumAwaitedUntil belongs to getComplaintThreshold, and is 0 until that first waits.
+	quorumAwaitedUntil time.Duration
 	// skippedView is the highest view in which the replica may have voted or proposed before it started.
 	skippedView view
 	hasCaughtUp bool

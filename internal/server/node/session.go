@@ -128,17 +128,18 @@ func (n *node) runSession(ctx context.Context) error {
 		DroppedPanels: &n.earlierSessions.droppedPanels,
 		EndEpoch:      n.handleEpochProof, ReportFork: n.forks.addProof, ForkCertificate: n.forks.certificate.Load(), ObserveEntries: n.observeEntries,
 	}
-	listener, err := net.Listen("tcp", n.config.PeerListen)
-	if err != nil {
-		return fmt.Errorf("peer_listen: %w", err)
-	}
-	defer listener.Close()
 	var handler transport.Handler
 	if n.peers[n.self].HasDeparted {
 		runOnLoop(loop, func() { handler = replica.StartDeparted(config) })
 	} else if handler, err = n.startReplica(ctx, loop, config); err != nil {
 		return err
 	}
+	// During the replay, peers would begin handshakes that time out, and that this validator would answer afterwards.
+	listener, err := net.Listen("tcp", n.config.PeerListen)
+	if err != nil {
+		return fmt.Errorf("peer_listen: %w", err)
+	}
+	defer listener.Close()
 	n.earlierSessions.hasStarted = true
 	var delivery sync.WaitGroup
 	defer delivery.Wait()
