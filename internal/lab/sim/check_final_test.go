@@ -85,13 +85,17 @@ func (s *simulation) checkHistoryIsComplete() {
 	})
 }
 
+func hasEveryShard(status *pb.GetStatusResponse) bool {
+	return status.GetHistoryComplete() && status.GetMissingShards() == 0
+}
+
 // findStatusError returns an error unless the node reports that it is ready and has all history.
 func (n *node) findStatusError() error {
 	if n.process == nil {
 		return errProcessStopped
 	}
 	// More than f Byzantine validators can make a shard root count from which no shard can be rebuilt.
-	if status := n.process.replica.GetStatus(); !status.GetReady() || !status.GetHistoryComplete() && !n.exceedsByzantineCount {
+	if status := n.process.replica.GetStatus(); !status.GetReady() || !hasEveryShard(status) && !n.exceedsByzantineCount {
 		return fmt.Errorf("the status of %v is {%v}", n, status)
 	}
 	return nil
@@ -145,7 +149,7 @@ func (n *node) findMissingHistory(entryCount int, height uint64) error {
 			n.failf("%v holds a wrong block at height %d", n, index+1)
 		}
 	}
-	if lastErr != nil && status.GetHistoryComplete() && !n.disk.hasDamage {
+	if lastErr != nil && hasEveryShard(status) && !n.disk.hasDamage {
 		n.failf("%v reports a complete history, but %v", n, lastErr)
 	}
 	return lastErr

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/server/statesync"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -148,7 +148,24 @@ func TestHistoryIsCompleteAlthoughOneAuthorWithholdsItsRationaleShards(t *testin
 
 func TestHistoryIsCompleteAlthoughOneIngressWithholdsItsShards(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
-		err := s.checkCompletenessDespiteWithheldShards(func(message *pb.PeerMessage) bool { return message.GetEvidence() != nil })
-		knownbug.ExpectFailure(t, "V5-431", err, "history_complete is false")
+		requireNoError(s.checkCompletenessDespiteWithheldShards(isEvidenceMessage))
+	})
+}
+
+func isEvidenceMessage(message *pb.PeerMessage) bool { return message.GetEvidence() != nil }
+
+func TestHistoryIsIncompleteIfAMissedShardIsNotRepaired(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4})
+		target := s.getLeader(s.getTerm() + 2)
+		s.runUntil(repairTimeout, pollInterval, target.findStatusError)
+		target.dropReceived(isEvidenceMessage)
+		s.submit(requestOptions{ingress: s.getLeader(s.getTerm() + 1)}).waitForOutcome(commitDeadline)
+		s.runFor(statesync.MissedShardTimeout)
+		for range 100 {
+			if s.runFor(100 * time.Millisecond); target.process.replica.GetStatus().GetHistoryComplete() {
+				s.failf("%v reports a complete history without the shard", target)
+			}
+		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/internal/server/statesync"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -15,11 +16,11 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	// A replica that is behind does not know what it lacks. A ballot of this run follows all that was finalized before its start.
 	knowsHistory := r.GetView() != nil && (r.IsParticipating() && r.outbox.GetExecutedSequence() > 0 || r.config.IsReadOnly)
 	hasArchive := r.archive.IsComplete() && (r.archive.HasCurrentAnchor() || r.config.IsReadOnly)
-	pendingShardCount := r.voter.CountMissingShards()
+	pendingShardCount, overdueCount := r.voter.CountMissingShards(statesync.MissedShardTimeout)
 	status := &pb.GetStatusResponse{
 		Validator:        validators[r.config.Self].GetName(),
 		Ready:            readinessErr == nil,
-		HistoryComplete:  knowsHistory && pendingShardCount == 0 && r.history.IsComplete() && r.shardRepair.IsComplete() && hasArchive && r.hasRationaleShards(),
+		HistoryComplete:  knowsHistory && overdueCount == 0 && r.history.IsComplete() && r.shardRepair.IsComplete() && hasArchive && r.hasRationaleShards(),
 		MissingShards:    r.shardRepair.CountQueued() + pendingShardCount,
 		Outage:           r.speculative.GetOutageStatus(),
 		Drift:            r.speculative.ListDriftStatuses(),
@@ -77,7 +78,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 // A pending proposal can get any index from the log size on.
 func (r *Replica) getMissingEntries() *pb.IndexRange {
 	missing := r.shardRepair.GetMissingRange()
-	if r.voter.CountMissingShards() > 0 {
+	if count, _ := r.voter.CountMissingShards(0); count > 0 {
 		missing = cmp.Or(missing, &pb.IndexRange{First: r.finalized.GetCheckpoint().GetLogSize()})
 		missing.End = math.MaxUint64
 	}

@@ -69,7 +69,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 	r.voter, r.evidence = voting.New(voting.Config{
 		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Syncer: r.syncer, Outbox: r.outbox,
 		MemoryBytes: r.config.MemoryBytes, GetFreeMemoryBytes: r.config.GetFreeMemoryBytes, CoreCount: r.config.CoreCount,
-		IsParticipating: r.IsParticipating, IsKeyUnused: keys.IsKeyUnused, RepairShards: r.shardRepair.AddRange,
+		IsParticipating: r.IsParticipating, IsKeyUnused: keys.IsKeyUnused, RepairShard: r.shardRepair.AddDecision,
 		ConfirmUndecided: func(attempt *pb.Attempt, proposalID signing.Digest, attestedAtMs int64, done func(bool)) {
 			r.ingress.ConfirmUndecided(attempt, proposalID, attestedAtMs, done)
 		},

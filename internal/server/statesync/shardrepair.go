@@ -12,6 +12,10 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
+// MissedShardTimeout is the time for which a shard that the validator has never acknowledged leaves its history
+// complete. A quorum of the committee has that shard, and under load another may always be missing.
+const MissedShardTimeout = 5 * time.Second
+
 const (
 	// shardRepairDelay lets a late push, or a peer that is restarting, arrive before a repair starts.
 	shardRepairDelay = time.Second
@@ -54,6 +58,8 @@ type indexRange struct {
 	queuedAt   time.Duration
 	// isOverdue means that no push of the shards is in transit.
 	isOverdue bool
+	// toleratedUntil is 0 unless the validator has missed the push of each shard.
+	toleratedUntil time.Duration
 }
 
 // NewShardRepair returns a ShardRepair with an empty queue.
@@ -61,9 +67,10 @@ func NewShardRepair(config Config) *ShardRepair {
 	return &ShardRepair{config: config, maxOutstandingCount: maxOutstandingRepairs}
 }
 
-// IsComplete reports whether no entry awaits a repair, or the sync of one.
+// IsComplete reports whether no entry awaits a repair, or the sync of one, except within MissedShardTimeout.
 func (s *ShardRepair) IsComplete() bool {
-	return len(s.queue) == 0 && len(s.active) == 0
+	isDue := func(queued indexRange) bool { return s.config.GetElapsed() >= queued.toleratedUntil }
+	return !slices.ContainsFunc(s.queue, isDue) && !slices.ContainsFunc(s.active, isDue)
 }
 
 // CountQueued returns the number of entries that await a repair. It counts overlapping ranges twice.
@@ -91,24 +98,37 @@ func (s *ShardRepair) AddRange(first, end uint64) {
 	s.queueRange(first, end, !s.config.IsParticipating())
 }
 
+// AddDecision queues one entry. isMissed reports that the validator was up to date and did not acknowledge its shard.
+func (s *ShardRepair) AddDecision(index uint64, isMissed bool) {
+	added := indexRange{first: index, end: index + 1, isOverdue: !s.config.IsParticipating()}
+	if isMissed && !added.isOverdue {
+		added.toleratedUntil = s.config.GetElapsed() + MissedShardTimeout
+	}
+	s.appendRange(added)
+}
+
 func (s *ShardRepair) isQueued(index uint64) bool {
 	containsIndex := func(queued indexRange) bool { return queued.first <= index && index < queued.end }
 	return slices.ContainsFunc(s.active, containsIndex) || slices.ContainsFunc(s.queue, containsIndex)
 }
 
 func (s *ShardRepair) queueRange(first, end uint64, isOverdue bool) {
-	if first >= end {
-		return
+	if first < end {
+		s.appendRange(indexRange{first: first, end: end, isOverdue: isOverdue})
 	}
-	now := s.config.GetElapsed()
+}
+
+func (s *ShardRepair) appendRange(added indexRange) {
+	added.queuedAt = s.config.GetElapsed()
 	if count := len(s.queue); count > 0 {
 		last := &s.queue[count-1]
-		if count >= maxRepairRanges || (last.end == first && now-last.queuedAt < shardRepairDelay/2) {
-			last.first, last.end, last.isOverdue = min(last.first, first), max(last.end, end), last.isOverdue || isOverdue
+		if count >= maxRepairRanges || (last.end == added.first && added.queuedAt-last.queuedAt < shardRepairDelay/2) {
+			last.first, last.end = min(last.first, added.first), max(last.end, added.end)
+			last.isOverdue, last.toleratedUntil = last.isOverdue || added.isOverdue, min(last.toleratedUntil, added.toleratedUntil)
 			return
 		}
 	}
-	s.queue = append(s.queue, indexRange{first: first, end: end, queuedAt: now, isOverdue: isOverdue})
+	s.queue = append(s.queue, added)
 }
 
 func (s *ShardRepair) encodeQueue() []byte {
@@ -174,6 +194,7 @@ func (s *ShardRepair) startRepairs() {
 		s.config.IsParticipating() && s.config.GetElapsed()-s.queue[0].queuedAt >= shardRepairDelay {
 		next := &s.queue[0]
 		batch := indexRange{first: next.first, end: min(next.first+uint64(batchSize), next.end), isOverdue: true}
+		batch.toleratedUntil = next.toleratedUntil
 		if next.first = batch.end; next.first == next.end {
 			s.queue = slices.Delete(s.queue, 0, 1)
 		}

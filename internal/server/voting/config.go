@@ -47,8 +47,8 @@ type Config struct {
 	ConfirmUndecided func(attempt *pb.Attempt, proposalID signing.Digest, attestedAtMs int64, done func(isUndecided bool))
 	// ConfirmShardKept is that of evidence.Config.
 	ConfirmShardKept func(attemptID, root signing.Digest, done func(isKept bool))
-	// RepairShards receives the ranges of entries that were decided without a local shard.
-	RepairShards func(firstIndex, endIndex uint64)
+	// RepairShard receives each entry that was decided without a local shard. isMissed is the result of hasMissedPush.
+	RepairShard func(index uint64, isMissed bool)
 	Judge        JudgeFunc
 	// GetJudgeConcurrency returns the limit on the calls of Judge in progress, or 0.
 	GetJudgeConcurrency func() int

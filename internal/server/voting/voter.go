@@ -279,6 +279,7 @@ func (v *Voter) HandleFinalized(blockID signing.Digest, result *ledger.Result) {
 	v.pruneDissents()
 	v.startCountedRedraws()
 	storedRoots := make(map[signing.Digest]bool, len(result.Closed))
+	missedRoots := v.listMissedShards(result.Closed)
 	for _, id := range result.Closed {
 		if t := v.tasks[id]; t != nil && v.hasDurableShard(t) && t.admitted != nil {
 			storedRoots[signing.Digest(t.admitted.Header.GetEncoding().GetShardRoot())] = true
@@ -290,7 +291,7 @@ func (v *Voter) HandleFinalized(blockID signing.Digest, result *ledger.Result) {
 	for _, entry := range result.Entries {
 		v.earlyCalls.removeCharge(entry.ProposalID)
 		if decision := entry.Entry.GetDecision(); decision != nil && !storedRoots[signing.Digest(decision.GetEncoding().GetShardRoot())] {
-			v.config.RepairShards(entry.Entry.GetIndex(), entry.Entry.GetIndex()+1)
+			v.config.RepairShard(entry.Entry.GetIndex(), missedRoots[signing.Digest(decision.GetEncoding().GetShardRoot())])
 		}
 	}
 }

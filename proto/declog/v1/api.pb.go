@@ -1655,6 +1655,7 @@ type GetStatusResponse struct {
 	// The validator has recovered and caught up.
 	Ready bool `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
 	// The validator holds every entry, block and shard of the log that can be restored. archive.lost_entries has the others.
+	// A new shard that it has never acknowledged has 5 s to arrive.
 	HistoryComplete bool   `protobuf:"varint,3,opt,name=history_complete,json=historyComplete,proto3" json:"history_complete,omitempty"`
 	Term            uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	Leader          string `protobuf:"bytes,5,opt,name=leader,proto3" json:"leader,omitempty"`
