@@ -11,13 +11,13 @@ import (
 func TestRestartOfAllValidatorsChangesTheTermOnce(t *testing.T) {
 	t.Parallel()
 	c := startStableCluster(t, 16)
-	term, nextLeader := c.getTerm(), c.getFutureLeader(1)
+	term, leader, nextLeader := c.getTerm(), c.getFutureLeader(0), c.getFutureLeader(1)
 	for _, node := range c.nodes {
 		node.kill()
 	}
 	c.runFor(time.Second)
 	c.isBlocked = func(_, to *simulatedNode, message *pb.ConsensusMessage) bool {
-		return to.validator%2 == 1 && to != nextLeader && message.GetUpdate() != nil
+		return to.validator%2 == 1 && to != leader && to != nextLeader && message.GetUpdate() != nil
 	}
 	c.startAll()
 	c.runFor(100 * time.Millisecond)
