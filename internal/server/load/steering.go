@@ -13,8 +13,10 @@ const (
 	spareCount        = 12
 	// An ingress should get ingressRate proposals per second; more would save little CPU time and lengthen the tail.
 	// It sends each packed byte about 35 times, so maxIngressByteRate fills half of a 400 MB/s link.
-	ingressRate        = 80
-	maxIngressByteRate = 5.5e6
+	// Both are for up to referenceValidatorCount validators, and fall in proportion to the recipients beyond that.
+	ingressRate             = 80
+	maxIngressByteRate      = 5.5e6
+	referenceValidatorCount = 64
 	// An ingress is slow once its storage delay has exceeded the median by half and by minExcessDelay for minSlowTime.
 	// It then gets no load, so only exclusionTime ends that state.
 	minExcessDelay = 20 * time.Millisecond
@@ -63,7 +65,9 @@ func (s *Steering) UpdateDistances(getRoundTrip func(validator int) time.Duratio
 func (s *Steering) SelectIngresses(sample Sample, credits *Credits, avoided validatorset.Set, minCount int) (preferred, spare []uint32) {
 	updateAverage(&s.rate, float64(sample.ClusterStoredCount)/sample.Interval.Seconds(), sample.Interval, time.Second)
 	updateAverage(&s.byteRate, float64(sample.ClusterPackedBytes)/sample.Interval.Seconds(), sample.Interval, time.Second)
-	neededCount := max(int(math.Ceil(max(s.rate/ingressRate, s.byteRate/maxIngressByteRate))), minCount, minPreferredCount)
+	sendFactor := max(float64(len(s.order))/referenceValidatorCount, 1)
+	fullLoadCount := sendFactor * max(s.rate/ingressRate, s.byteRate/maxIngressByteRate)
+	neededCount := max(int(math.Ceil(fullLoadCount)), minCount, minPreferredCount)
 	s.preferredCount = min(max(s.preferredCount, neededCount), neededCount+neededCount/4, len(s.order)) // With hysteresis.
 
 	avoided = avoided.Union(s.findSlowIngresses(sample, credits))

@@ -30,3 +30,18 @@ func TestHintNamesOnlyTheSendersRegionUnlessThatIsTooSmall(t *testing.T) {
 		}
 	}
 }
+
+func TestIngressOfALargerCommitteeGetsFewerProposals(t *testing.T) {
+	t.Parallel()
+	for validatorCount, expectedCount := range map[int]int{32: 25, 64: 25, 128: 50, 256: 100} {
+		steering := NewSteering(slices.Collect(validatorset.NewRange(validatorCount).All()))
+		var preferred []uint32
+		for range 30 {
+			sample := Sample{Interval: time.Second, ClusterStoredCount: 2000}
+			preferred, _ = steering.SelectIngresses(sample, NewCredits(0, validatorCount), validatorset.Set{}, 0)
+		}
+		if len(preferred) != expectedCount {
+			t.Errorf("%d validators prefer %d ingresses, expected %d", validatorCount, len(preferred), expectedCount)
+		}
+	}
+}
