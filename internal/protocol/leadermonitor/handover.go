@@ -34,7 +34,8 @@ const (
 //  1. The leader resigns only with reports from a quorum. The poll has then taken the paths that a change of the term
 //     needs. While the followers reach only the leader, no other term could begin.
 //  2. It resigns only if the next leader that will stay loses less than half as much, or runs minSpeedup times as much.
-//     A host's loss is one number, its median over lossWindow, so a successor that counts as slow will resign too.
+//     The leader counts the lesser of its median and latest shares, and a follower the greater, so a loss that all
+//     hosts share causes no handover even if they notice it at different moments.
 type Handover struct {
 	self int
 	// losses holds this host's shares of the last lossWindow and one earlier, oldest first.
@@ -74,14 +75,16 @@ func (h *Handover) RecordLoss(now time.Duration, lostShare float64) {
 	}
 }
 
-// getMedianShare returns the lower median of the shares of the last lossWindow, or 0 until they span half of it.
-func (h *Handover) getMedianShare() float64 {
+// getShareRange returns the latest share and the lower median of the last lossWindow, in ascending order.
+// Both are 0 until the shares span half of it.
+func (h *Handover) getShareRange() (minShare, maxShare float64) {
 	if len(h.losses) == 0 || h.losses[len(h.losses)-1].at-h.losses[0].at < lossWindow/2 {
-		return 0
+		return 0, 0
 	}
 	sorted := slices.Clone(h.losses)
 	slices.SortFunc(sorted, func(a, b lossSample) int { return cmp.Compare(a.share, b.share) })
-	return sorted[(len(sorted)-1)/2].share
+	median, latest := sorted[(len(sorted)-1)/2].share, h.losses[len(h.losses)-1].share
+	return min(median, latest), max(median, latest)
 }
 
 // EnterTerm ends the polls of the previous leader.
@@ -92,7 +95,7 @@ func (h *Handover) EnterTerm() {
 
 // StartPoll returns the poll that a leader with work must broadcast, or nil.
 func (h *Handover) StartPoll(now time.Duration) *pb.HandoverPoll {
-	share := h.getMedianShare()
+	share, _ := h.getShareRange()
 	if share < minLostShare || now < max(h.allowedAt, h.polledAt+min(h.pollInterval, minPollInterval)) {
 		return nil
 	}
@@ -126,7 +129,8 @@ func (h *Handover) HandlePoll(
 		}
 	}
 	if heardCount >= signing.GetQuorumSize(len(h.heardPollIDs)) {
-		h.owesReport, report = false, &pb.LostTimeReport{PollId: id, MedianShare: h.getMedianShare()}
+		h.owesReport, report = false, &pb.LostTimeReport{PollId: id}
+		_, report.LostShare = h.getShareRange()
 	}
 	return mustRepeat, report
 }
@@ -158,14 +162,14 @@ func (h *Handover) ShouldResign(now time.Duration, leaders []int) bool {
 
 // hasBetterSuccessor passes over a silent leader, which the others skip, and over one that will resign by this rule.
 func (h *Handover) hasBetterSuccessor(leaders []int) bool {
-	leastShare := h.getMedianShare()
+	leastShare, _ := h.getShareRange()
 	position := slices.Index(leaders, h.self)
 	for offset := 1; offset <= min(maxPassedCount+1, len(leaders)-1) && leastShare >= minLostShare; offset++ {
 		report := h.reports[leaders[(position+offset)%len(leaders)]]
 		if report == nil {
 			continue
 		}
-		share := report.GetMedianShare()
+		share := report.GetLostShare()
 		if share < leastShare/2 || 1-share > minSpeedup*(1-leastShare) {
 			return true
 		}

@@ -119,6 +119,26 @@ func TestLeaderResignsSoonAfterItsLossGrows(t *testing.T) {
 	}
 }
 
+// Validators on one machine read its stolen time at different moments.
+func TestLossThatAllHostsShareCausesNoHandover(t *testing.T) {
+	t.Parallel()
+	for _, leaderAdvance := range []time.Duration{-400 * time.Millisecond, 400 * time.Millisecond} {
+		for duration := handoverTick; duration < 5*time.Second; duration += handoverTick {
+			c := newHandoverCluster()
+			c.getShare = func(validator int) float64 {
+				age := c.now - 5*time.Second + leaderAdvance*time.Duration(1-min(validator, 1))
+				if age < 0 || age >= duration {
+					return 0
+				}
+				return 0.3
+			}
+			if c.runFor(15 * time.Second); c.resignationCount != 0 {
+				t.Errorf("the leader resigned for a loss of %v that it read %v earlier", duration, leaderAdvance)
+			}
+		}
+	}
+}
+
 // V6-100.
 func TestLeaderResignsOnlyWhileAQuorumCanChangeTheTerm(t *testing.T) {
 	t.Parallel()
