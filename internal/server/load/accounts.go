@@ -78,7 +78,7 @@ func (a *account) computeScore(weight int) float64 {
 }
 
 // isSteady reports whether the client sends about as much as before an overload.
-func (a *account) isSteady() bool { return float64(a.countServed()) <= 2*a.usualCount }
+func (a *account) isSteady() bool { return float64(a.countServed()) < 2*a.usualCount }
 
 // classifyClient returns classRegular beside slow judges, whose time exceeds that of any queue.
 func (c *Controller) classifyClient(client *account) permitClass {

@@ -107,7 +107,7 @@ type ControllerConfig struct {
 // Invariants:
 //
 //  1. total is the sum of clients, each group the sum of its clients, and load the cost of the permits that have
-//     started.
+//     started, which classLoads divides.
 //  2. waiting holds exactly the permits in the state permitWaiting. started may still hold released ones until Update.
 //  3. At most maxPreparingCount permits are preparing, and one fewer of one client.
 //  4. After startPermitsAndUnlock, no waiting permit could start. One that a change of usage enables starts by the next
@@ -148,10 +148,11 @@ type Controller struct {
 	// recoveryTime is what remains of recoveryTimeout.
 	recoveryTime time.Duration
 
-	window    window
-	load      int
-	storage   storageMonitor
-	transfers transferWindow
+	window     window
+	load       int
+	classLoads [classCount]int
+	storage    storageMonitor
+	transfers  transferWindow
 }
 
 // NewController returns a Controller without a limit on pending proposals.

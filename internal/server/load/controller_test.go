@@ -30,7 +30,8 @@ func newControllerHarness(t *testing.T, minStarted, maxStarted, maxWaiting int) 
 		MemoryBytes: smallestMemoryBytes, CoreCount: 4, ValidatorCount: 4, GetElapsed: func() time.Duration { return h.now },
 	})
 	// The time stands still, so the window keeps the size maxStarted until a permit ends.
-	h.window.minSize, h.maxWaitingCount = minStarted, maxWaiting
+	h.window.minSizes = [classCount]int{minStarted, minStarted / 2, minStarted / priorityDivisor}
+	h.maxWaitingCount = maxWaiting
 	h.window.ended.addAmount(maxStarted-max(minStarted/incrementDivisor, 1), h.now)
 	h.window.startLimiting()
 	return h
@@ -221,4 +222,14 @@ func TestConcurrentPermitsLeaveNoUsage(t *testing.T) {
 	if h.total != (usage{}) || h.load != 0 || len(h.clients)+len(h.waiting) > 0 {
 		t.Errorf("the total usage is %+v with %d clients and %d waiting permits, expected none", h.total, len(h.clients), len(h.waiting))
 	}
+}
+
+func TestSurgeIsNotStarvedByTheLoadOfSteadyClients(t *testing.T) {
+	t.Parallel()
+	h := newControllerHarness(t, 16, 16, 100)
+	h.hasSteadyClients, h.getAccount("steady").usualCount = true, 100
+	h.offerPermits("steady", 16, 0)
+	h.requireStarted("steady", 16)
+	h.offerPermits("surge", 20, 0)
+	h.requireStarted("surge", 4)
 }

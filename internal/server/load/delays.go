@@ -68,7 +68,7 @@ func (d *delayEstimator) getTarget(class permitClass) time.Duration {
 	case class == classSurge && d.recent < d.scaleUsual(1):
 		return min(target, d.scaleUsual(2))
 	default:
-		return min(target, d.scaleUsual(classLimits[class].usualFactor))
+		return min(target, d.scaleUsual(usualFactors[class]))
 	}
 }
 

@@ -44,6 +44,8 @@ type Permit struct {
 	account    *account
 	state      permitState
 	cost       int
+	// class is that of the client at the start.
+	class permitClass
 	// largeBytes is the size of a large bundle, and chargedBytes the part of it that counts toward getMaxStartedBytes.
 	largeBytes, chargedBytes int64
 	// preparedAt is the time of FinishPreparation.
@@ -126,6 +128,7 @@ func (p *Permit) addToUsage(count int) {
 	if change.permitCounts[p.state] = count; p.state != permitWaiting {
 		change.startedBytes = int64(count) * p.chargedBytes
 		p.controller.load += count * p.cost
+		p.controller.classLoads[p.class] += count * p.cost
 	}
 	p.controller.addUsage(p.account, change)
 }

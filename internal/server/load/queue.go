@@ -85,7 +85,7 @@ func (c *Controller) checkQueue(client string, maxCount int) error {
 // checkTimeout refuses a submission whose caller would probably be gone before the decision, unless the window is
 // nearly empty.
 func (c *Controller) checkTimeout(timeout time.Duration) error {
-	if !c.isOverloaded() || timeout >= c.window.delays.recent || c.load < c.window.minSize {
+	if !c.isOverloaded() || timeout >= c.window.delays.recent || c.load < c.window.minSizes[classRegular] {
 		return nil
 	}
 	return &OverloadError{
@@ -158,6 +158,7 @@ func (c *Controller) startPermitsAndUnlock() {
 			return
 		}
 		c.removeWaiting(permit)
+		permit.class = c.classifyClient(permit.account)
 		permit.setState(permitPreparing)
 		permit.startedAt = c.config.GetElapsed()
 		c.started, c.overtakenUntil = append(c.started, permit), max(c.overtakenUntil, permit.arrivedAt)
@@ -189,7 +190,7 @@ func (c *Controller) selectPermit() *Permit {
 	// Permits end in batches. A client that waits only for its own preparations must not lose the space to worse ranks.
 	if blocked.permit != nil && small.permit != nil && blocked.rank.precedes(small.rank) {
 		class := c.classifyClient(small.permit.account)
-		if c.load+c.window.getMinSize(class)/reserveDivisor >= c.window.computeSize(class, c.config.GetElapsed()) {
+		if c.load+c.window.minSizes[class]/reserveDivisor >= c.window.computeSize(class, c.config.GetElapsed()) {
 			small = candidate{}
 		}
 	}
@@ -219,17 +220,18 @@ func (c candidate) selectBetter(other candidate) candidate {
 	return c
 }
 
-// computeWorstStartingRank returns the rank that a permit must precede to start. A full window still starts those that
-// are far ahead of the others that wait or are refused, so that they do not wait at all. That ends as the window is
-// exceeded.
+// computeWorstStartingRank returns the rank that a permit of class must precede to start. A full window still starts the
+// regular ones that are far ahead of the others that wait or are refused, so that they do not wait at all. That ends
+// as the window is exceeded.
 func (c *Controller) computeWorstStartingRank(class permitClass) rank {
 	size := c.window.computeSize(class, c.config.GetElapsed())
 	excess := c.load - size
-	if excess < 0 {
+	// The regular permits alone can fill the smaller window of another class, which must not starve.
+	if excess < 0 || class != classRegular && c.classLoads[class] < max(c.window.minSizes[class]/2, 1) {
 		return rank{priority: -1}
 	}
 	c.window.startLimiting()
-	if excess >= size+maxMinSize {
+	if class != classRegular || excess >= size+maxMinSize {
 		return rank{priority: math.MaxInt32}
 	}
 	// A priority counts beside the permits that hold the window too, because the others may have been refused.
@@ -245,7 +247,7 @@ func (c *Controller) computeWorstStartingRank(class permitClass) rank {
 	for _, permit := range c.waiting {
 		sum += permit.account.computeRank().groupScore
 	}
-	stepCount := excess / max(c.window.getMinSize(class)/2, 1)
+	stepCount := excess / max(c.window.minSizes[classRegular]/2, 1)
 	backlogScore := max(sum/float64(len(c.waiting)), c.refusedScore)
 	return rank{priority: lowestPriority, groupScore: math.Ldexp(backlogScore/lowScoreFactor, -stepCount)}
 }

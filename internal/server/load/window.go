@@ -6,12 +6,14 @@ const (
 	// The active ingresses share clusterBurstPerCore permits for each core of one validator, but each gets
 	// minBurstPerCore.
 	clusterBurstPerCore, minBurstPerCore, minBurstIngressCount = 80, 12, 4
-	// The rounds themselves take roundCoreCount cores, which count only toward the bursts of classRegular.
+	// The rounds themselves take roundCoreCount cores, which do not count toward the limits of classSurge.
 	roundCoreCount = 0.6
+	// priorityDivisor reduces the limits of classBelowPriority.
+	priorityDivisor = 4
 	// Each burstRoundTrip between the validators adds as many, up to the multiple maxDistanceFactor. It is about one
 	// round within a region, so an idle cluster admits the same rate at any distance.
 	burstRoundTrip, maxDistanceFactor = 10 * time.Millisecond, 16
-	// See updateMinSize.
+	// See updateLimits.
 	minSizePerCore, maxSizePerCore, maxSizePerValidator, minWindowSize, maxMinSize = 6, 12, 24, 2, 64
 	// A window adds the fraction 1/incrementDivisor of its smallest size, which equalizes those of the ingresses.
 	incrementDivisor = 8
@@ -38,11 +40,8 @@ const (
 	classCount
 )
 
-var classLimits = [classCount]struct {
-	// usualFactor is the ratio of the target delay to the usual one.
-	usualFactor                  float64
-	minSizeDivisor, burstDivisor int
-}{classRegular: {0, 1, 1}, classSurge: {1.4, 2, 1}, classBelowPriority: {1.25, 4, 4}}
+// usualFactors holds the ratio of a class's target delay to the usual one.
+var usualFactors = [classCount]float64{classSurge: 1.3, classBelowPriority: 1.25}
 
 // windowSample describes the ingress at one update of its window.
 type windowSample struct {
@@ -72,10 +71,9 @@ type window struct {
 	// ended sums the cost of the permits that have ended.
 	ended slidingSum
 	// attemptTimes holds, by ingress, the time of its latest ordered attempt.
-	attemptTimes map[int]time.Duration
-	// minSize is that of classRegular.
-	minSize        int
-	distanceFactor float64
+	attemptTimes         map[int]time.Duration
+	minSizes, burstSizes [classCount]int
+	distanceFactor       float64
 	// limitingTime is what remains of stateTimeout since a permit waited for the window, and recoveryTime since an
 	// outage.
 	limitingTime, recoveryTime time.Duration
@@ -88,21 +86,8 @@ func (w *window) isLimiting() bool { return w.limitingTime > 0 }
 // startLimiting is called while a permit waits for the window.
 func (w *window) startLimiting() { w.limitingTime = stateTimeout }
 
-func (w *window) getMinSize(class permitClass) int {
-	return max(w.minSize/classLimits[class].minSizeDivisor, 1)
-}
-
-func (w *window) getBurstSize(class permitClass) int {
-	size := minBurstPerCore * (float64(w.coreCount) - roundCoreCount)
-	if class == classRegular { // A flood can make more ingresses active before any block shows that.
-		ingressCount := max(len(w.attemptTimes), min(w.validatorCount, minBurstIngressCount))
-		size = float64(w.coreCount * max(clusterBurstPerCore/ingressCount, minBurstPerCore))
-	}
-	return int(w.distanceFactor*size) / classLimits[class].burstDivisor
-}
-
 func (w *window) computeSize(class permitClass, now time.Duration) int {
-	target, minSize := w.delays.getTarget(class), w.getMinSize(class)
+	target, minSize := w.delays.getTarget(class), w.minSizes[class]
 	size := w.ended.sumSince(now - target)
 	if recent := w.delays.recent; recent > target*3/4 {
 		// Permits end in batches, and the load would follow the peaks of so short a sum.
@@ -114,7 +99,7 @@ func (w *window) computeSize(class permitClass, now time.Duration) int {
 	case now < w.probeEnd:
 		size /= 2
 	case !w.isLimiting():
-		size += w.getBurstSize(class)
+		size += w.burstSizes[class]
 	case w.delays.recent <= target:
 		size += max(minSize/incrementDivisor, 1)
 	}
@@ -132,7 +117,7 @@ func (w *window) recordAttempts(ingresses []int, now time.Duration) {
 	for _, ingress := range ingresses {
 		w.attemptTimes[ingress] = now
 	}
-	w.updateMinSize()
+	w.updateLimits()
 }
 
 // update must be called a few times per second.
@@ -146,7 +131,7 @@ func (w *window) update(sample windowSample) {
 	if sample.isStrict {
 		class = classBelowPriority
 	}
-	isSmallest := w.isLimiting() && w.computeSize(class, sample.now) <= w.getMinSize(class)+1
+	isSmallest := w.isLimiting() && w.computeSize(class, sample.now) <= w.minSizes[class]+1
 	w.delays.update(sample, !w.isLimiting() && !sample.IsClusterOverloaded, isSmallest)
 
 	w.limitingTime, w.recoveryTime = w.limitingTime-sample.interval, w.recoveryTime-sample.interval
@@ -154,7 +139,7 @@ func (w *window) update(sample windowSample) {
 		w.limitingTime, w.recoveryTime = stateTimeout, stateTimeout
 	}
 	w.distanceFactor = min(1+float64(sample.RoundTrip)/float64(burstRoundTrip), maxDistanceFactor)
-	w.updateMinSize()
+	w.updateLimits()
 
 	// A pause may have raised the base delay, which only a short queue can show.
 	if w.fullTime += sample.interval; !sample.hasQueue || w.delays.isNearBase() ||
@@ -165,14 +150,27 @@ func (w *window) update(sample windowSample) {
 	}
 }
 
-// updateMinSize keeps the blocks large enough to amortize a round's fixed CPU time, whatever the speed of the CPUs.
+// updateLimits keeps the blocks large enough to amortize a round's fixed CPU time, whatever the speed of the CPUs.
 // That time grows faster with the committee than a proposal's does.
-func (w *window) updateMinSize() {
+func (w *window) updateLimits() {
 	ingressCount := max(len(w.attemptTimes), minPreferredCount)
 	if w.recoveryTime > 0 {
 		ingressCount = w.validatorCount
 	}
-	sizePerCore := min(minSizePerCore+w.validatorCount/8, maxSizePerCore)
-	clusterSize := w.validatorCount * min(sizePerCore*w.coreCount, maxSizePerValidator)
-	w.minSize = max(min(clusterSize/ingressCount, maxMinSize), minWindowSize)
+	computeMinSize := func(coreCount float64) int {
+		sizePerCore := float64(min(minSizePerCore+w.validatorCount/8, maxSizePerCore))
+		clusterSize := w.validatorCount * int(min(sizePerCore*coreCount, maxSizePerValidator))
+		return max(min(clusterSize/ingressCount, maxMinSize), minWindowSize)
+	}
+	coreCount := float64(w.coreCount)
+	w.minSizes[classRegular] = computeMinSize(coreCount)
+	w.minSizes[classSurge] = computeMinSize(coreCount - roundCoreCount)
+	w.minSizes[classBelowPriority] = max(w.minSizes[classRegular]/priorityDivisor, 1)
+
+	// A flood can make more ingresses active before any block shows that.
+	ingressCount = max(len(w.attemptTimes), min(w.validatorCount, minBurstIngressCount), 1)
+	burstPerCore := float64(max(clusterBurstPerCore/ingressCount, minBurstPerCore))
+	w.burstSizes[classRegular] = int(w.distanceFactor * burstPerCore * coreCount)
+	w.burstSizes[classSurge] = int(w.distanceFactor * minBurstPerCore * (coreCount - roundCoreCount))
+	w.burstSizes[classBelowPriority] = w.burstSizes[classSurge] / priorityDivisor
 }
