@@ -9,6 +9,7 @@ const (
 	// A decision is late if its votes took voteDelayMargin longer than judgeTimeFactor calls of the slowest judges.
 	voteDelayMargin = 4 * time.Second
 	judgeTimeFactor = 2
+	backlogFactor   = 3
 	// Votes are a bottleneck once minLateCount recent decisions were late, and these are minLateFraction of all.
 	// Liars and one slow validator can delay only the few proposals on which the rest of their lineage is divided.
 	minLateCount    = 8
@@ -29,12 +30,17 @@ type VoteWindow struct {
 // Update returns the size of the window, which is what the cluster decides before a decision is late.
 func (w *VoteWindow) Update(sample Sample) int {
 	maxDelay, lateCount := judgeTimeFactor*sample.JudgeTime+voteDelayMargin, 0
+	// A backlog that needs several times maxDelay grows for as long as it takes to detect, so a smaller margin suffices.
+	lateDelay := maxDelay
+	if float64(sample.PendingCount) > backlogFactor*w.rate*maxDelay.Seconds() {
+		lateDelay -= voteDelayMargin / 3
+	}
 	w.timelyTime += sample.Interval
 	for _, delay := range sample.VoteDelays {
 		if delay > maxDelay/4 {
 			w.timelyTime = 0
 		}
-		if delay > maxDelay {
+		if delay > lateDelay {
 			lateCount++
 		}
 	}

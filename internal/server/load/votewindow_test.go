@@ -23,3 +23,18 @@ func TestVoteWindowEndsWhenDecisionsAreTimelyBesideWaitingProposals(t *testing.T
 		t.Errorf("the size after timely decisions is %d, expected no limit", size)
 	}
 }
+
+func TestVoteWindowLimitsAGrowingBacklogBeforeItsDecisionsAreLate(t *testing.T) {
+	t.Parallel()
+	const delay = voteDelayMargin * 7 / 8
+	for pendingCount, expectsLimit := range map[int]bool{35: false, 500: true} {
+		var window VoteWindow
+		sample := Sample{Interval: tick, VoteDelays: []time.Duration{delay, delay}, PendingCount: pendingCount}
+		for range 10 {
+			window.Update(sample)
+		}
+		if window.isLimited != expectsLimit {
+			t.Errorf("with %d pending, isLimited is %t, expected %t", pendingCount, window.isLimited, expectsLimit)
+		}
+	}
+}
