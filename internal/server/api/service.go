@@ -59,8 +59,8 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		return nil, err
 	}
 	getCaller(ctx).sendProgress(rpc.ProgressReceived)
-	submission, err := s.prepareSubmission(ctx, backend, request)
-	if err != nil {
+	var submission *ingress.Submission
+	if runOnTemporaryStack(func() { submission, err = s.prepareSubmission(ctx, backend, request) }); err != nil {
 		return nil, err
 	}
 	proposalID, detach := submission.ProposalID, request.GetDetach()
