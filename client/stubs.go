@@ -121,3 +121,9 @@ func (s boundStub) ProveConsistency(ctx context.Context, request *pb.ProveConsis
 func (s boundStub) GetJudgeReport(ctx context.Context, request *pb.GetJudgeReportRequest) (*pb.GetJudgeReportResponse, error) {
 	return s.shared.GetJudgeReport(s.bindContext(ctx), request)
 }
+
+func (s boundStub) GetDecisionTiming(
+	ctx context.Context, request *pb.GetDecisionTimingRequest,
+) (*pb.GetDecisionTimingResponse, error) {
+	return s.shared.GetDecisionTiming(s.bindContext(ctx), request)
+}

@@ -166,6 +166,16 @@ groups:
         annotations:
           summary: "Over 5% of submissions are refused because of load"
           runbook: "docs/operations/monitoring.md#declogoverloaded"
+      - alert: DeclogValidatorSlow
+        # At least half of the validators must agree, and each counts once, so a liar can name no other.
+        expr: |
+          count by (job, validator, lineage, phase) (group by (job, instance, validator, lineage, phase) (declog_slow_validator))
+            >= on (job) group_left count by (job) (up{job="declog"}) / 2
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.validator }} ({{ $labels.lineage }}) is slow in phase {{ $labels.phase }}"
+          runbook: "docs/operations/monitoring.md#declogvalidatorslow"
       - alert: DeclogFsyncSlow
         expr: histogram_quantile(0.99, rate(declog_wal_fsync_duration_seconds_bucket[5m])) > 0.256
         for: 10m

@@ -163,6 +163,22 @@ tests:
       - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogOverloaded", alertstate="firing"})'
         eval_time: 100m
         exp_samples: [{labels: '{severity="ticket"}', value: 1}]
+  - name: DeclogValidatorSlow, while instance d names another validator in two series
+    interval: 1m
+    input_series:
+      - {series: 'up{job="declog", instance="a"}', values: 1x120}
+      - {series: 'up{job="declog", instance="b"}', values: 1x120}
+      - {series: 'up{job="declog", instance="c"}', values: 1x120}
+      - {series: 'up{job="declog", instance="d"}', values: 1x120}
+      - {series: 'declog_slow_validator{job="declog", instance="a", validator="c", lineage="x", phase="link"}', values: _x30 1x90}
+      - {series: 'declog_slow_validator{job="declog", instance="b", validator="c", lineage="x", phase="link"}', values: _x30 1x90}
+      - {series: 'declog_slow_validator{job="declog", instance="d", validator="a", lineage="y", phase="disk"}', values: 1x120}
+      - {series: 'declog_slow_validator{job="declog", instance="d", validator="a", lineage="y", phase="disk", copy="2"}', values: 1x120}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="DeclogValidatorSlow", alertstate="firing"}[30m])', eval_time: 29m}
+      - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogValidatorSlow", alertstate="firing"})'
+        eval_time: 100m
+        exp_samples: [{labels: '{severity="ticket", validator="c", lineage="x", phase="link"}', value: 1}]
   - name: DeclogFsyncSlow
     interval: 1m
     input_series:

@@ -181,7 +181,7 @@ func (b *backing) listAssertions(validator int, statement *ballot.Statement) []a
 	var assertions []assertion
 	texts := listStatementTexts(statement, attempt, b.entry)
 	if table := b.entry.GetDecision().GetVotes(); len(table.GetRepeatedBy()) > 0 && len(texts) > 0 &&
-		isCountedVote(table, validator, statement.Vote) {
+		IsCountedVote(table, validator, statement.Vote) {
 		texts = append(texts, repeatedText)
 	}
 	for _, text := range texts {

@@ -75,7 +75,7 @@ func ListRationales(certificate *pb.Certificate) ([]RationaleReference, error) {
 		for _, statement := range slices.Concat(proof.Groups...) {
 			proposalID, isOwnAttempt := proposalIDs[statement.AttemptID]
 			isDiscarded := len(proof.Body.GetRationaleBatch()) > 0 && // The batch was not durable at the decision.
-				!isCountedVote(certificate.GetEntry().GetDecision().GetVotes(), int(proof.Body.GetValidator()),
+				!IsCountedVote(certificate.GetEntry().GetDecision().GetVotes(), int(proof.Body.GetValidator()),
 					statement.Vote)
 			if !isOwnAttempt || isDiscarded {
 				continue

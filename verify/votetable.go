@@ -84,8 +84,8 @@ func (t *voteTable) findVoters() validatorset.Set {
 	return voters
 }
 
-// isCountedVote reports whether table has the validator's verdict, and for an abstention its reason.
-func isCountedVote(table *pb.VoteTable, validator int, vote *pb.Vote) bool {
+// IsCountedVote reports whether table has the validator's verdict, and for an abstention its reason.
+func IsCountedVote(table *pb.VoteTable, validator int, vote *pb.Vote) bool {
 	hasValidator := func(bitmap []byte) bool {
 		set, err := validatorset.Decode(bitmap, validatorset.MaxValidators)
 		return err == nil && validator < validatorset.MaxValidators && set.Contains(validator)

@@ -18,6 +18,7 @@ import (
 
 func NewStatusCommand(app *console.Application) *cobra.Command {
 	var flags console.ClusterFlags
+	var showsLatency bool
 	command := &cobra.Command{
 		Use:   "status --config C",
 		Short: "Show the leader, and the health of each validator, lineage and domain",
@@ -28,7 +29,7 @@ func NewStatusCommand(app *console.Application) *cobra.Command {
 				collected := health.CollectCluster(command.Context(), cluster, flags.Timeout)
 				collected.SampleHistory(command.Context(), func(ctx context.Context, index uint64) error { return readSample(ctx, cluster, index) }, flags.Timeout)
 				report := health.Summarize(collected)
-				if err := printStatus(app, report, cmp.Or(collected.Governance.Log, collected.Log)); err != nil || len(report.Problems) == 0 {
+				if err := printStatus(app, report, cmp.Or(collected.Governance.Log, collected.Log), showsLatency); err != nil || len(report.Problems) == 0 {
 					return err
 				}
 				return errors.New(strings.Join(report.Problems, "\n"))
@@ -36,6 +37,7 @@ func NewStatusCommand(app *console.Application) *cobra.Command {
 		},
 	}
 	flags.AddFlags(command, console.DefaultStatusTimeout)
+	command.Flags().BoolVar(&showsLatency, "latency", false, "also show the latency of each validator in each phase")
 	return command
 }
 
@@ -50,7 +52,7 @@ func readSample(ctx context.Context, cluster *client.Client, index uint64) error
 	return nil
 }
 
-func printStatus(app *console.Application, report health.Summary, log *genesis.Log) error {
+func printStatus(app *console.Application, report health.Summary, log *genesis.Log, showsLatency bool) error {
 	if app.JSONOutput {
 		return app.PrintJSON(struct {
 			health.Summary
@@ -61,15 +63,20 @@ func printStatus(app *console.Application, report health.Summary, log *genesis.L
 	fmt.Fprintf(table, "Log %s, simulation: %t, epoch %d\n%d of %d endpoints ready; ordering needs %d of %d validators\n",
 		report.LogID, report.Simulation, report.Epoch, report.ReadyCount, len(report.Validators), report.QuorumSize, report.ValidatorCount)
 	writeSummary(table, report)
+	writeSlowValidators(table, report)
 	fmt.Fprintln(table, "\nENDPOINT\tVALIDATOR\tVERSION\tTERM\tLEADER\tHEIGHT\tLAG\tENTRIES\tPENDING\tSTATE")
 	for _, validator := range report.Validators {
 		state := console.EscapeText(validator.State)
 		if validator.Error != "" {
-			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t-\t-\t-\t-\t%s\n", console.EscapeText(validator.Endpoint), state)
+			fmt.Fprintf(table, "%s\t%s\t-\t-\t-\t-\t-\t-\t-\t%s\n",
+				console.EscapeText(validator.Endpoint), console.EscapeText(cmp.Or(validator.Name, "-")), state)
 			continue
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%d\t%d\t%d\t%d\t%s\n", console.EscapeText(validator.Endpoint), console.EscapeText(validator.Name),
 			console.EscapeText(validator.Version), validator.Term, console.EscapeText(validator.Leader), validator.Height, validator.LagBlocks, validator.LogSize, validator.PendingProposals, state)
+	}
+	if showsLatency {
+		writeLatencies(table, report)
 	}
 	writeHealth(table, report)
 	defer app.PrintZones(log)

@@ -20,17 +20,21 @@ import (
 
 func NewExplainCommand(app *console.Application) *cobra.Command {
 	var flags console.ClusterFlags
-	var omitsEvidence bool
+	var omitsEvidence, showsTiming bool
 	command := &cobra.Command{
 		Use:   "explain INDEX|ID --config C",
 		Short: "Explain a decision: its votes, the evidence that they cite, and the rules of that time",
 		Args:  cobra.ExactArgs(1),
 		RunE: flags.NewEntryRunner(func(ctx context.Context, cluster *client.Client, selector console.EntrySelector) error {
+			if showsTiming {
+				return explainTiming(ctx, app, cluster, selector)
+			}
 			return explainEntry(ctx, app, cluster, selector, omitsEvidence)
 		}),
 	}
 	flags.AddFlags(command, console.DefaultReadTimeout)
 	command.Flags().BoolVar(&omitsEvidence, "no-evidence", false, "do not fetch the evidence, and print no excerpts")
+	command.Flags().BoolVar(&showsTiming, "timing", false, "show instead where the time went, and the last required voter")
 	return command
 }
 

@@ -200,7 +200,7 @@ func (r *Runner) findLeader(ctx context.Context) (int, error) {
 func (r *Runner) sendFaults(ctx context.Context, validator int) error {
 	step := r.faultSteps[validator]
 	faults := &pb.Faults{
-		EvidenceDelayMs: step.EvidenceDelayMs, JudgeDown: step.JudgeDown, Behaviors: step.Behaviors,
+		EvidenceDelayMs: step.EvidenceDelayMs, DiskDelayMs: step.DiskDelayMs, JudgeDown: step.JudgeDown, Behaviors: step.Behaviors,
 		MinJudgeLatencyMs: step.MinJudgeLatencyMs, MaxJudgeLatencyMs: step.MaxJudgeLatencyMs, JudgeTiming: r.judgeTiming,
 		NetworkDelayMs: step.NetworkDelayMs, LossRate: step.LossRate, CpuSteal: step.CPUSteal, EndpointFault: step.EndpointFault,
 	}

@@ -59,6 +59,7 @@ type Step struct {
 	// The remaining fields belong to ActionSetFaults. They have the meaning that they have in pb.Faults.
 	EvidenceDelayMs   int64    `toml:"evidence_delay_ms"`
 	NetworkDelayMs    int64    `toml:"network_delay_ms"`
+	DiskDelayMs       int64    `toml:"disk_delay_ms"`
 	LossRate          float64  `toml:"loss_rate"`
 	CPUSteal          float64  `toml:"cpu_steal"`
 	MinJudgeLatencyMs int64    `toml:"min_judge_latency_ms"`
@@ -100,7 +101,7 @@ func (s *Step) validate(previousAt float64) error {
 		return err
 	}
 	hasFaults := s.EvidenceDelayMs != 0 || s.MinJudgeLatencyMs != 0 || s.MaxJudgeLatencyMs != 0 || s.JudgeDown || len(behaviors) > 0 ||
-		s.NetworkDelayMs != 0 || s.LossRate != 0 || s.CPUSteal != 0 || s.EndpointFault != ""
+		s.NetworkDelayMs != 0 || s.DiskDelayMs != 0 || s.LossRate != 0 || s.CPUSteal != 0 || s.EndpointFault != ""
 	switch isTargeted := slices.Contains(targetedActions, s.Action); {
 	case !isBetween(s.At, previousAt, 1):
 		return fmt.Errorf("at is %v, expected %v to 1, in ascending order", s.At, previousAt)

@@ -24,6 +24,7 @@ const (
 type faults struct {
 	blockedPeers, ignoredPeers  validatorset.Set
 	evidenceDelay, networkDelay time.Duration
+	diskDelay                   time.Duration
 	lossRate, cpuSteal          float64
 	evidenceBytesPerSecond      uint64
 	behaviors                   []adversary.Behavior
@@ -47,6 +48,7 @@ func parseFaults(request *pb.Faults, validatorCount int) (*faults, error) {
 		blockedPeers: blockedPeers, ignoredPeers: ignoredPeers, behaviors: behaviors, isJudgeDown: request.GetJudgeDown(),
 		evidenceDelay: time.Duration(request.GetEvidenceDelayMs()) * time.Millisecond,
 		networkDelay:  time.Duration(request.GetNetworkDelayMs()) * time.Millisecond,
+		diskDelay:     time.Duration(request.GetDiskDelayMs()) * time.Millisecond,
 		lossRate:      request.GetLossRate(), cpuSteal: request.GetCpuSteal(), evidenceBytesPerSecond: request.GetEvidenceBytesPerSecond(),
 		failEndpointCall: failEndpointCall,
 	}
@@ -54,6 +56,7 @@ func parseFaults(request *pb.Faults, validatorCount int) (*faults, error) {
 		behaviorsErr, blockedErr, ignoredErr,
 		checkRange("evidence_delay_ms", request.GetEvidenceDelayMs(), maxInjectedDelayMs),
 		checkRange("network_delay_ms", request.GetNetworkDelayMs(), maxInjectedDelayMs),
+		checkRange("disk_delay_ms", request.GetDiskDelayMs(), maxInjectedDelayMs),
 		checkRange("max_judge_latency_ms", request.GetMaxJudgeLatencyMs(), maxInjectedDelayMs),
 		checkRange("min_judge_latency_ms", request.GetMinJudgeLatencyMs(), request.GetMaxJudgeLatencyMs()),
 		checkRange("loss_rate", request.GetLossRate(), maxInjectedShare),

@@ -57,7 +57,7 @@ func (f *faultyNetwork) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
 }
 
 func (f *faultyNetwork) HandleMessage(peer int, message *pb.PeerMessage) {
-	current, connection := f.getFaults(), connectionID{peer, message.GetEvidence() != nil}
+	current, connection := f.getFaults(), connectionID{peer, isOnEvidenceLane(message)}
 	if current.blockedPeers.Contains(peer) || current.ignoredPeers.Contains(peer) {
 		return
 	}
@@ -93,3 +93,8 @@ func (f *faultyNetwork) deliverFirstMessage(connection connectionID) {
 }
 
 func (f *faultyNetwork) HandleDisconnect(peer int) { f.handler.HandleDisconnect(peer) }
+
+// isOnEvidenceLane includes the probes that measure that lane.
+func isOnEvidenceLane(message *pb.PeerMessage) bool {
+	return message.GetEvidence() != nil || message.GetTimingProbe() != nil
+}

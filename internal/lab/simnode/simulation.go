@@ -93,6 +93,7 @@ func (s *simulation) WrapReplica(config *replica.Config) (func(transport.Handler
 		config.ProbeJudge = func(_ *justification.Case, done func(judge.Judgment, error)) { endCall(scheduler, done, nil) }
 	}
 	config.Judge, config.ProbeJudge = s.injectJudgeFailure(scheduler, config.Judge), s.injectJudgeFailure(scheduler, config.ProbeJudge)
+	config.SafetyFile = delayedSafetyFile{config.SafetyFile, s.faults.Load}
 	network := newFaultyNetwork(config.Network, scheduler, len(s.log.Validators), s.faults.Load)
 	byzantine, err := adversary.New(adversary.Config{
 		Log: s.log, Self: config.Self, Signer: config.Signer, Scheduler: scheduler, Network: network, Judge: config.Judge, Seed: rand.Uint64(),
@@ -178,4 +179,14 @@ type switchedAdversary struct {
 func (s switchedAdversary) HandleMessage(peer int, message *pb.PeerMessage) {
 	s.SetBehaviors(s.getFaults().behaviors)
 	s.Adversary.HandleMessage(peer, message)
+}
+
+type delayedSafetyFile struct {
+	replica.SafetyFile
+	getFaults func() *faults
+}
+
+func (f delayedSafetyFile) Save(state *pb.SafetyState) error {
+	time.Sleep(f.getFaults().diskDelay)
+	return f.SafetyFile.Save(state)
 }

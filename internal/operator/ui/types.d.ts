@@ -42,7 +42,30 @@ interface HealthPage {
   open_escalations: number;
   domains?: { name: string; state: string; threshold: number; total_weight: number; margin: number; profile_expires_at_ms?: number }[];
   lineages?: { name: string; state: string; validator_count: number; responsive_count: number; usable_count: number; quarantined_count: number }[];
-  validators: { name: string; endpoint: string; ready: boolean; state: string; version: string; error?: string; log_size: number; lag_blocks: number; pending_proposals: number }[];
+  validators: ValidatorHealth[];
+  slow: { validator: string; phase: string; description: string }[];
+  decisions: DecisionLatency;
+}
+
+interface ValidatorHealth {
+  name: string;
+  lineage: string;
+  endpoint: string;
+  ready: boolean;
+  has_fault: boolean;
+  state: string;
+  version: string;
+  error?: string;
+  log_size: number;
+  lag_blocks: number;
+  pending_proposals: number;
+  latency: { judge_ms: number; disk_ms: number; round_trip_ms: number; host_delay_ms: number; decisions: DecisionLatency };
+}
+
+interface DecisionLatency {
+  count: number;
+  median_ms: number;
+  p99_ms: number;
 }
 
 interface Summary {

@@ -46,6 +46,8 @@ var allowedRoles = map[string][]pb.Role{
 	declogv1connect.DecisionServiceSetFaultsProcedure:        {pb.Role_ROLE_OPERATOR},
 	declogv1connect.DecisionServiceJudgeCaseProcedure:        {pb.Role_ROLE_OPERATOR},
 	declogv1connect.DecisionServiceGetJudgeReportProcedure:   {pb.Role_ROLE_READER},
+
+	declogv1connect.DecisionServiceGetDecisionTimingProcedure: {pb.Role_ROLE_READER},
 }
 
 // getMaxRequestBytes leaves room for a largest bundle in base64, its manifest and the proposal.

@@ -85,6 +85,8 @@ type Config struct {
 	GetSecondHistory func() string
 	// DescribeVersionMismatch, which may be nil, returns "" unless peers have another protocol version.
 	DescribeVersionMismatch func() string
+	// GetLatency, which may be nil, returns the field of the status, except for the part on decisions.
+	GetLatency func() *pb.LatencyStatus
 	// ListFailingDomains may be nil.
 	ListFailingDomains func(now time.Time) []*pb.FailingDomain
 	// HasRecovered, which may be nil, removes a lineage from the blocking ones in the status.

@@ -149,6 +149,9 @@ func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 	if bounds, err := getLogBounds(s.config); err == nil {
 		status.Escalations = s.config.Escalations.GetStatus(bounds)
 	}
+	if s.config.GetLatency != nil {
+		proto.Merge(status, &pb.GetStatusResponse{Latency: s.config.GetLatency()})
+	}
 	if s.config.GetSecondHistory != nil {
 		status.SecondHistory = s.config.GetSecondHistory()
 	}

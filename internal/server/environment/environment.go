@@ -17,7 +17,7 @@ import (
 // MaintenanceInterval is the period of timeout checks, retransmission and background repair.
 const MaintenanceInterval = probe.TickInterval
 
-// Environment is immutable for the life of a replica, except for Trace.
+// Environment is immutable for the life of a replica, except for Trace and Timelines.
 type Environment struct {
 	// Log is the start of the epoch in which the replica runs.
 	Log       *genesis.Log
@@ -34,8 +34,9 @@ type Environment struct {
 	NewSalt func() [32]byte
 	Logger  *slog.Logger
 	// Fail stops the replica.
-	Fail  func(error)
-	Trace trace.Trace
+	Fail      func(error)
+	Trace     trace.Trace
+	Timelines trace.Timelines
 }
 
 // RecordStepSince counts a step that ends now. It must be called on the loop.

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -30,6 +31,10 @@ type Summary struct {
 	Drift           []DriftStatus       `json:"drift"`
 	OpenEscalations uint64              `json:"open_escalations"`
 	ClientGroups    []ClientGroupStatus `json:"client_groups"`
+	// Slow holds the findings on which enough validators agree. They are no problems, because commits continue.
+	Slow []SlowValidator `json:"slow"`
+	// Decisions is the latency of the recent decisions at their ingresses.
+	Decisions DecisionLatency `json:"decisions"`
 }
 
 // ValidatorStatus is the account of one endpoint.
@@ -62,6 +67,10 @@ type ValidatorStatus struct {
 	Unusable bool `json:"unusable"`
 	// JudgeFault is the validator's own account of why its judge assesses no case.
 	JudgeFault string `json:"judge_fault,omitempty"`
+	Lineage    string `json:"lineage"`
+	// HasFault is false for a ready validator whose State reports only work that it completes by itself.
+	HasFault bool             `json:"has_fault"`
+	Latency  ValidatorLatency `json:"latency"`
 }
 
 // ArchiveStatus is a validator's account of its history.
@@ -116,7 +125,7 @@ func Summarize(cluster *Cluster) Summary {
 		Problems: cluster.ListProblems(), Warnings: cluster.ListWarnings(),
 		Leader: reference.GetLeader(), Term: reference.GetTerm(), Report: cluster.Report, OpenEscalations: reference.GetEscalations().GetOpenCount(),
 		LeastRedundancy: convertArchiveStatus(reference.GetArchive()).LeastRedundancy, Drift: listDriftStatuses(reference),
-		ClientGroups: cluster.listClientGroups(),
+		ClientGroups: cluster.listClientGroups(), Slow: cluster.listSlowValidators(), Decisions: cluster.summarizeDecisions(),
 	}
 	if cluster.Err != nil {
 		report.HealthError = cluster.Err.Error()
@@ -141,7 +150,10 @@ func Summarize(cluster *Cluster) Summary {
 		} else {
 			validator.LagBlocks = reference.GetHeight() - min(validator.Height, reference.GetHeight())
 		}
-		validator.State = describeValidator(validator)
+		record := cluster.findValidator(endpoint)
+		validator.Name, validator.Lineage = cmp.Or(validator.Name, record.GetName()), record.GetLineage()
+		validator.Latency = convertLatency(status.GetLatency())
+		validator.State, validator.HasFault = describeValidator(validator), hasFault(validator)
 		report.Validators = append(report.Validators, validator)
 	}
 	return report
@@ -170,6 +182,24 @@ func listDriftStatuses(response *pb.GetStatusResponse) []DriftStatus {
 		})
 	}
 	return statuses
+}
+
+// hasFault is false while a validator only fetches shards, as each does that gets a decision before its evidence.
+func hasFault(validator ValidatorStatus) bool {
+	archive := validator.Archive
+	return !validator.Ready || validator.Unusable || archive.HotWindowFull || len(archive.LostEntries) > 0 ||
+		validator.JudgeFault+archive.ObjectStoreError+archive.ReadError+archive.BuildError != ""
+}
+
+// findValidator returns the record of the endpoint's validator, or nil. It knows a silent one by its address.
+func (c *Cluster) findValidator(endpoint Endpoint) *pb.Validator {
+	for _, validator := range c.Log.Validators {
+		if validator.GetName() == endpoint.Status.GetValidator() ||
+			endpoint.Status == nil && validator.GetApiAddress() == endpoint.Address {
+			return validator
+		}
+	}
+	return nil
 }
 
 func describeValidator(validator ValidatorStatus) string {

@@ -78,6 +78,8 @@ type admission struct {
 	*Submission
 	waiters   []*Waiter
 	startedAt time.Duration
+	// timeline is zero unless the admission has pushed its evidence.
+	timeline trace.Timeline
 	// sentSequence is the ballot that carries the attempt; 0 while it is queued.
 	sentSequence uint64
 	isOrdered    bool
@@ -150,6 +152,8 @@ func (in *Ingress) admit(admitted *admission) {
 	in.admissions[admitted.keyID] = admitted
 	in.unstored = append(in.unstored, admitted)
 	in.unstoredBytes += admitted.attempt.GetEncoding().GetPackedSize()
+	admitted.timeline.StartedAt, admitted.timeline.AdmittedAt = admitted.Permit.GetStartTime(), admitted.startedAt
+	admitted.timeline.QueuedAt = admitted.timeline.StartedAt - admitted.Permit.GetWaitTime()
 	in.config.Trace.RecordStep(trace.PermitWait, admitted.Permit.GetWaitTime())
 	in.config.RecordStepSince(trace.PermitPreparation, admitted.Permit.GetStartTime())
 	in.unsent = append(in.unsent, admitted)
@@ -297,6 +301,7 @@ func (in *Ingress) recordStorage(admitted *admission) {
 	if !admitted.isStored && admitted.attemptID != (signing.Digest{}) {
 		in.config.RecordStepSince(trace.AdmissionToStorage, admitted.startedAt)
 		admitted.Permit.RecordStorage()
+		admitted.timeline.StoredAt = in.config.GetElapsed()
 	}
 }
 
@@ -340,6 +345,10 @@ func (in *Ingress) ReleaseCovered(logSize uint64) {
 			return false
 		}
 		in.config.RecordStepSince(trace.AdmissionToReceipt, admitted.startedAt)
+		if timeline := admitted.timeline; timeline.AdmittedAt != 0 {
+			timeline.Index, timeline.CertifiedAt = admitted.index, in.config.GetElapsed()
+			in.config.Timelines.RecordDecision(timeline)
+		}
 		for _, waiter := range admitted.waiters {
 			waiter.OnDone(admitted.index, nil)
 		}

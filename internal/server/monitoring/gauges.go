@@ -41,6 +41,7 @@ func (c sampleCollector) Collect(metrics chan<- prometheus.Metric) {
 		s.sendArchive(status.GetArchive())
 		s.sendHealth(sample.Health)
 		s.sendJudgeFault(sample.Governance, status)
+		s.sendLatency(sample.Governance.Log, status.GetLatency())
 		s.sendDrift(status.GetDrift())
 		s.sendEscalations(status.GetEscalations(), status.GetLedgerTimeMs())
 	}

@@ -76,6 +76,7 @@ type node struct {
 	// observers has nil fields while monitoring is off.
 	observers   monitoring.Observers
 	results     health.ResultTracker
+	latency     *latencyMeter
 	escalations *escalations.Index
 	// memoryBudgetBytes is 0 unless the validator owns the process.
 	memoryBudgetBytes int64
@@ -257,6 +258,7 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 	if err := n.connectAgents(); err != nil {
 		return nil, err
 	}
+	n.latency = newLatencyMeter(log, n.self)
 	if monitor != nil {
 		n.observers = monitor.NewObservers(log)
 	}
@@ -276,6 +278,7 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, Escalations: n.escalations,
 		JudgeUsage: n.judgeUsage, Shadow: n.shadow, GetSecondHistory: func() string { return n.forks.getDescription() },
 		DescribeVersionMismatch: n.describeVersionMismatch, HasEpochEnded: n.hasEpochEnded,
+		GetLatency: n.latency.getStatus,
 		HasRecovered: func(now time.Time, lineage string) bool {
 			return n.recoveries.HasRecovered(now, lineage, n.listDomains())
 		},

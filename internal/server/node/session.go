@@ -153,7 +153,7 @@ func (n *node) runSession(ctx context.Context) error {
 func (n *node) getStoreOptions() storage.Options {
 	return storage.Options{
 		FS: n.fileSystem, Directory: n.config.DataDirectory, LogID: n.log.ID, Validator: n.log.GetMemberNumber(n.record.GetName()), Logger: n.logger,
-		HotBytes: n.config.Archive.HotWindowBytes, ObserveSync: n.observers.ObserveSync,
+		HotBytes: n.config.Archive.HotWindowBytes, ObserveSync: n.observeSync,
 		ProtocolVersion: n.log.Committee.GetVersion(),
 	}
 }
@@ -202,6 +202,7 @@ func (n *node) startReplica(ctx context.Context, loop *runloop.Loop, config repl
 	if err != nil {
 		return nil, err
 	}
+	n.latency.wrapConfig(&config)
 	var started *replica.Replica
 	if runOnLoop(loop, func() { started, err = replica.Start(config) }); err != nil {
 		return nil, err
@@ -211,7 +212,7 @@ func (n *node) startReplica(ctx context.Context, loop *runloop.Loop, config repl
 		Post:       func(callback func()) { loop.Post(runloop.LaneBulk, callback) },
 		PostUrgent: func(callback func()) { loop.Post(runloop.LaneOrdering, callback) },
 	})
-	return wrapHandler(started), nil
+	return wrapHandler(n.latency.startProber(loop, config.Network, started)), nil
 }
 
 // runOnLoop waits for callback. The loop must not stop before it runs.

@@ -92,6 +92,7 @@ func (r *Replica) applyEffects() (hasExecuted bool) {
 		case consensus.StoreBlock:
 			r.config.Store.AppendBlock(effect.ID, effect.Block)
 			r.executor.AddProposed(effect.ID, effect.Block)
+			r.environment.Timelines.RecordBlock(effect.Block.GetHeader().GetHeight(), r.environment.GetElapsed())
 		case consensus.Persist:
 			r.persistState(effect)
 		case consensus.PrepareSafetyFile:

@@ -69,6 +69,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	status.FirstVersion4Height = r.speculative.GetFirstVersion4Height()
 	status.FirstVersion5Height = r.speculative.GetFirstVersion5Height()
 	status.ClientGroups = r.ingress.ListClientGroups()
+	status.Latency = r.environment.Timelines.SummarizeRecent(r.environment.GetElapsed())
 	status.ReadOnly = r.config.IsReadOnly
 	status.PendingHeights, status.PendingObservationHeights = r.finalized.FindPendingHeights()
 	return status

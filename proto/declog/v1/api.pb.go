@@ -1702,7 +1702,8 @@ type GetStatusResponse struct {
 	// The faults of single endpoints, while another one works.
 	DegradedJudgeEndpoints []string `protobuf:"bytes,111,rep,name=degraded_judge_endpoints,json=degradedJudgeEndpoints,proto3" json:"degraded_judge_endpoints,omitempty"`
 	// Describes a proof that the validator has received of a second history of the log, or is empty.
-	SecondHistory string `protobuf:"bytes,120,opt,name=second_history,json=secondHistory,proto3" json:"second_history,omitempty"`
+	SecondHistory string         `protobuf:"bytes,120,opt,name=second_history,json=secondHistory,proto3" json:"second_history,omitempty"`
+	Latency       *LatencyStatus `protobuf:"bytes,132,opt,name=latency,proto3" json:"latency,omitempty"`
 	// In the order of the configuration.
 	ClientGroups []*ClientGroupStatus `protobuf:"bytes,140,rep,name=client_groups,json=clientGroups,proto3" json:"client_groups,omitempty"`
 	// The protocol version of the epoch. The header Declog-Protocol-Version has the highest that the release implements.
@@ -1965,6 +1966,13 @@ func (x *GetStatusResponse) GetSecondHistory() string {
 		return x.SecondHistory
 	}
 	return ""
+}
+
+func (x *GetStatusResponse) GetLatency() *LatencyStatus {
+	if x != nil {
+		return x.Latency
+	}
+	return nil
 }
 
 func (x *GetStatusResponse) GetClientGroups() []*ClientGroupStatus {
@@ -2250,6 +2258,8 @@ type Faults struct {
 	Interruption *Interruption `protobuf:"bytes,45,opt,name=interruption,proto3" json:"interruption,omitempty"`
 	// Limits the incoming evidence messages, unless it is 0. One that would wait for more than 4 s is dropped.
 	EvidenceBytesPerSecond uint64 `protobuf:"varint,46,opt,name=evidence_bytes_per_second,json=evidenceBytesPerSecond,proto3" json:"evidence_bytes_per_second,omitempty"`
+	// Delay of each write of the safety file, and so of each block vote.
+	DiskDelayMs int64 `protobuf:"varint,47,opt,name=disk_delay_ms,json=diskDelayMs,proto3" json:"disk_delay_ms,omitempty"`
 	// With agent_protocol, each call of the first endpoint has this fault: "hang", "error" or "rate-limit".
 	EndpointFault string `protobuf:"bytes,60,opt,name=endpoint_fault,json=endpointFault,proto3" json:"endpoint_fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2373,6 +2383,13 @@ func (x *Faults) GetInterruption() *Interruption {
 func (x *Faults) GetEvidenceBytesPerSecond() uint64 {
 	if x != nil {
 		return x.EvidenceBytesPerSecond
+	}
+	return 0
+}
+
+func (x *Faults) GetDiskDelayMs() int64 {
+	if x != nil {
+		return x.DiskDelayMs
 	}
 	return 0
 }
@@ -2569,7 +2586,7 @@ var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/batch.proto\x1a\x15declog/v1/claim.proto\x1a\x1bdeclog/v1/clientgroup.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/escalation.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x1bdeclog/v1/judgereport.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\x1a\x16declog/v1/repair.proto\x1a\x1bdeclog/v1/restriction.proto\"\xbd\x02\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/batch.proto\x1a\x15declog/v1/claim.proto\x1a\x1bdeclog/v1/clientgroup.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/escalation.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x1bdeclog/v1/judgereport.proto\x1a\x17declog/v1/latency.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\x1a\x16declog/v1/repair.proto\x1a\x1bdeclog/v1/restriction.proto\"\xbd\x02\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
@@ -2683,7 +2700,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\x8b\f\n" +
+	"\x10GetStatusRequest\"\xc0\f\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -2718,7 +2735,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\vjudge_fault\x18n \x01(\tR\n" +
 	"judgeFault\x128\n" +
 	"\x18degraded_judge_endpoints\x18o \x03(\tR\x16degradedJudgeEndpoints\x12%\n" +
-	"\x0esecond_history\x18x \x01(\tR\rsecondHistory\x12B\n" +
+	"\x0esecond_history\x18x \x01(\tR\rsecondHistory\x123\n" +
+	"\alatency\x18\x84\x01 \x01(\v2\x18.declog.v1.LatencyStatusR\alatency\x12B\n" +
 	"\rclient_groups\x18\x8c\x01 \x03(\v2\x1c.declog.v1.ClientGroupStatusR\fclientGroups\x12*\n" +
 	"\x10protocol_version\x18\xa0\x01 \x01(\rR\x0fprotocolVersion\x120\n" +
 	"\x13upgraded_validators\x18\xa1\x01 \x03(\tR\x12upgradedValidators\"\x93\x03\n" +
@@ -2741,7 +2759,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\rStepHistogram\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rtotal_seconds\x18\x02 \x01(\x01R\ftotalSeconds\x12#\n" +
-	"\rbucket_counts\x18\x03 \x03(\x04R\fbucketCounts\"\xdb\x04\n" +
+	"\rbucket_counts\x18\x03 \x03(\x04R\fbucketCounts\"\xff\x04\n" +
 	"\x06Faults\x12#\n" +
 	"\rblocked_peers\x18\x01 \x03(\rR\fblockedPeers\x12*\n" +
 	"\x11evidence_delay_ms\x18\x02 \x01(\x03R\x0fevidenceDelayMs\x12/\n" +
@@ -2756,7 +2774,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\tcpu_steal\x18+ \x01(\x01R\bcpuSteal\x129\n" +
 	"\fjudge_timing\x18, \x01(\v2\x16.declog.v1.JudgeTimingR\vjudgeTiming\x12;\n" +
 	"\finterruption\x18- \x01(\v2\x17.declog.v1.InterruptionR\finterruption\x129\n" +
-	"\x19evidence_bytes_per_second\x18. \x01(\x04R\x16evidenceBytesPerSecond\x12%\n" +
+	"\x19evidence_bytes_per_second\x18. \x01(\x04R\x16evidenceBytesPerSecond\x12\"\n" +
+	"\rdisk_delay_ms\x18/ \x01(\x03R\vdiskDelayMs\x12%\n" +
 	"\x0eendpoint_fault\x18< \x01(\tR\rendpointFault\"\x92\x03\n" +
 	"\vJudgeTiming\x12$\n" +
 	"\x0emin_latency_ms\x18\x01 \x01(\x03R\fminLatencyMs\x12$\n" +
@@ -2778,7 +2797,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x1aPROPOSAL_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16PROPOSAL_STATE_ORDERED\x10\x01\x12\x19\n" +
 	"\x15PROPOSAL_STATE_STORED\x10\x02\x12\x1a\n" +
-	"\x16PROPOSAL_STATE_DECIDED\x10\x032\x8c\v\n" +
+	"\x16PROPOSAL_STATE_DECIDED\x10\x032\xec\v\n" +
 	"\x0fDecisionService\x12=\n" +
 	"\x06Submit\x12\x18.declog.v1.SubmitRequest\x1a\x19.declog.v1.SubmitResponse\x12L\n" +
 	"\vGetDecision\x12\x1d.declog.v1.GetDecisionRequest\x1a\x1e.declog.v1.GetDecisionResponse\x12@\n" +
@@ -2794,7 +2813,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetConfiguration\x12\".declog.v1.GetConfigurationRequest\x1a#.declog.v1.GetConfigurationResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.declog.v1.GetStatusRequest\x1a\x1c.declog.v1.GetStatusResponse\x12F\n" +
 	"\tJudgeCase\x12\x1b.declog.v1.JudgeCaseRequest\x1a\x1c.declog.v1.JudgeCaseResponse\x12U\n" +
-	"\x0eGetJudgeReport\x12 .declog.v1.GetJudgeReportRequest\x1a!.declog.v1.GetJudgeReportResponse\x12[\n" +
+	"\x0eGetJudgeReport\x12 .declog.v1.GetJudgeReportRequest\x1a!.declog.v1.GetJudgeReportResponse\x12^\n" +
+	"\x11GetDecisionTiming\x12#.declog.v1.GetDecisionTimingRequest\x1a$.declog.v1.GetDecisionTimingResponse\x12[\n" +
 	"\x10ProveConsistency\x12\".declog.v1.ProveConsistencyRequest\x1a#.declog.v1.ProveConsistencyResponse\x12?\n" +
 	"\tGetEpochs\x12\x1b.declog.v1.GetEpochsRequest\x1a\x15.declog.v1.EpochChain\x12F\n" +
 	"\tSetFaults\x12\x1b.declog.v1.SetFaultsRequest\x1a\x1c.declog.v1.SetFaultsResponseB\x98\x01\n" +
@@ -2816,74 +2836,77 @@ func file_declog_v1_api_proto_rawDescGZIP() []byte {
 var file_declog_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_declog_v1_api_proto_goTypes = []any{
-	(ProposalState)(0),               // 0: declog.v1.ProposalState
-	(*SubmitRequest)(nil),            // 1: declog.v1.SubmitRequest
-	(*SubmitResponse)(nil),           // 2: declog.v1.SubmitResponse
-	(*SubmitActionRequest)(nil),      // 3: declog.v1.SubmitActionRequest
-	(*SubmitActionResponse)(nil),     // 4: declog.v1.SubmitActionResponse
-	(*SubmitClaimRequest)(nil),       // 5: declog.v1.SubmitClaimRequest
-	(*SubmitClaimResponse)(nil),      // 6: declog.v1.SubmitClaimResponse
-	(*GetConfigurationRequest)(nil),  // 7: declog.v1.GetConfigurationRequest
-	(*GetConfigurationResponse)(nil), // 8: declog.v1.GetConfigurationResponse
-	(*GetDecisionRequest)(nil),       // 9: declog.v1.GetDecisionRequest
-	(*GetDecisionResponse)(nil),      // 10: declog.v1.GetDecisionResponse
-	(*ReadLogRequest)(nil),           // 11: declog.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),          // 12: declog.v1.ReadLogResponse
-	(*SearchRequest)(nil),            // 13: declog.v1.SearchRequest
-	(*SearchResponse)(nil),           // 14: declog.v1.SearchResponse
-	(*GetEvidenceRequest)(nil),       // 15: declog.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),      // 16: declog.v1.GetEvidenceResponse
-	(*GetRationaleRequest)(nil),      // 17: declog.v1.GetRationaleRequest
-	(*GetRationaleResponse)(nil),     // 18: declog.v1.GetRationaleResponse
-	(*JudgeCaseRequest)(nil),         // 19: declog.v1.JudgeCaseRequest
-	(*JudgeCaseResponse)(nil),        // 20: declog.v1.JudgeCaseResponse
-	(*SetFaultsRequest)(nil),         // 21: declog.v1.SetFaultsRequest
-	(*SetFaultsResponse)(nil),        // 22: declog.v1.SetFaultsResponse
-	(*GetEpochsRequest)(nil),         // 23: declog.v1.GetEpochsRequest
-	(*GetStatusRequest)(nil),         // 24: declog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 25: declog.v1.GetStatusResponse
-	(*ResourceUsage)(nil),            // 26: declog.v1.ResourceUsage
-	(*TrafficCounter)(nil),           // 27: declog.v1.TrafficCounter
-	(*StepHistogram)(nil),            // 28: declog.v1.StepHistogram
-	(*Faults)(nil),                   // 29: declog.v1.Faults
-	(*JudgeTiming)(nil),              // 30: declog.v1.JudgeTiming
-	(*Interruption)(nil),             // 31: declog.v1.Interruption
-	(*SignedProposal)(nil),           // 32: declog.v1.SignedProposal
-	(*Evidence)(nil),                 // 33: declog.v1.Evidence
-	(*Certificate)(nil),              // 34: declog.v1.Certificate
-	(*IngressHint)(nil),              // 35: declog.v1.IngressHint
-	(*ConsistencyChain)(nil),         // 36: declog.v1.ConsistencyChain
-	(*SignedAction)(nil),             // 37: declog.v1.SignedAction
-	(*SignedClaim)(nil),              // 38: declog.v1.SignedClaim
-	(*ConfigurationVersion)(nil),     // 39: declog.v1.ConfigurationVersion
-	(*SuspensionRecord)(nil),         // 40: declog.v1.SuspensionRecord
-	(*RestrictionRecord)(nil),        // 41: declog.v1.RestrictionRecord
-	(*Proposal)(nil),                 // 42: declog.v1.Proposal
-	(*QuorumCertificate)(nil),        // 43: declog.v1.QuorumCertificate
-	(*EntryRange)(nil),               // 44: declog.v1.EntryRange
-	(*SearchQuery)(nil),              // 45: declog.v1.SearchQuery
-	(*Manifest)(nil),                 // 46: declog.v1.Manifest
-	(*Change)(nil),                   // 47: declog.v1.Change
-	(*Policy)(nil),                   // 48: declog.v1.Policy
-	(*Vote)(nil),                     // 49: declog.v1.Vote
-	(*OutageStatus)(nil),             // 50: declog.v1.OutageStatus
-	(*DriftStatus)(nil),              // 51: declog.v1.DriftStatus
-	(*ArchiveStatus)(nil),            // 52: declog.v1.ArchiveStatus
-	(*FailingDomain)(nil),            // 53: declog.v1.FailingDomain
-	(*EscalationStatus)(nil),         // 54: declog.v1.EscalationStatus
-	(*IndexRange)(nil),               // 55: declog.v1.IndexRange
-	(*ClientGroupStatus)(nil),        // 56: declog.v1.ClientGroupStatus
-	(*ListEscalationsRequest)(nil),   // 57: declog.v1.ListEscalationsRequest
-	(*GetEvidenceBatchRequest)(nil),  // 58: declog.v1.GetEvidenceBatchRequest
-	(*ReadBallotsRequest)(nil),       // 59: declog.v1.ReadBallotsRequest
-	(*GetJudgeReportRequest)(nil),    // 60: declog.v1.GetJudgeReportRequest
-	(*ProveConsistencyRequest)(nil),  // 61: declog.v1.ProveConsistencyRequest
-	(*ListEscalationsResponse)(nil),  // 62: declog.v1.ListEscalationsResponse
-	(*GetEvidenceBatchResponse)(nil), // 63: declog.v1.GetEvidenceBatchResponse
-	(*ReadBallotsResponse)(nil),      // 64: declog.v1.ReadBallotsResponse
-	(*GetJudgeReportResponse)(nil),   // 65: declog.v1.GetJudgeReportResponse
-	(*ProveConsistencyResponse)(nil), // 66: declog.v1.ProveConsistencyResponse
-	(*EpochChain)(nil),               // 67: declog.v1.EpochChain
+	(ProposalState)(0),                // 0: declog.v1.ProposalState
+	(*SubmitRequest)(nil),             // 1: declog.v1.SubmitRequest
+	(*SubmitResponse)(nil),            // 2: declog.v1.SubmitResponse
+	(*SubmitActionRequest)(nil),       // 3: declog.v1.SubmitActionRequest
+	(*SubmitActionResponse)(nil),      // 4: declog.v1.SubmitActionResponse
+	(*SubmitClaimRequest)(nil),        // 5: declog.v1.SubmitClaimRequest
+	(*SubmitClaimResponse)(nil),       // 6: declog.v1.SubmitClaimResponse
+	(*GetConfigurationRequest)(nil),   // 7: declog.v1.GetConfigurationRequest
+	(*GetConfigurationResponse)(nil),  // 8: declog.v1.GetConfigurationResponse
+	(*GetDecisionRequest)(nil),        // 9: declog.v1.GetDecisionRequest
+	(*GetDecisionResponse)(nil),       // 10: declog.v1.GetDecisionResponse
+	(*ReadLogRequest)(nil),            // 11: declog.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),           // 12: declog.v1.ReadLogResponse
+	(*SearchRequest)(nil),             // 13: declog.v1.SearchRequest
+	(*SearchResponse)(nil),            // 14: declog.v1.SearchResponse
+	(*GetEvidenceRequest)(nil),        // 15: declog.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),       // 16: declog.v1.GetEvidenceResponse
+	(*GetRationaleRequest)(nil),       // 17: declog.v1.GetRationaleRequest
+	(*GetRationaleResponse)(nil),      // 18: declog.v1.GetRationaleResponse
+	(*JudgeCaseRequest)(nil),          // 19: declog.v1.JudgeCaseRequest
+	(*JudgeCaseResponse)(nil),         // 20: declog.v1.JudgeCaseResponse
+	(*SetFaultsRequest)(nil),          // 21: declog.v1.SetFaultsRequest
+	(*SetFaultsResponse)(nil),         // 22: declog.v1.SetFaultsResponse
+	(*GetEpochsRequest)(nil),          // 23: declog.v1.GetEpochsRequest
+	(*GetStatusRequest)(nil),          // 24: declog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 25: declog.v1.GetStatusResponse
+	(*ResourceUsage)(nil),             // 26: declog.v1.ResourceUsage
+	(*TrafficCounter)(nil),            // 27: declog.v1.TrafficCounter
+	(*StepHistogram)(nil),             // 28: declog.v1.StepHistogram
+	(*Faults)(nil),                    // 29: declog.v1.Faults
+	(*JudgeTiming)(nil),               // 30: declog.v1.JudgeTiming
+	(*Interruption)(nil),              // 31: declog.v1.Interruption
+	(*SignedProposal)(nil),            // 32: declog.v1.SignedProposal
+	(*Evidence)(nil),                  // 33: declog.v1.Evidence
+	(*Certificate)(nil),               // 34: declog.v1.Certificate
+	(*IngressHint)(nil),               // 35: declog.v1.IngressHint
+	(*ConsistencyChain)(nil),          // 36: declog.v1.ConsistencyChain
+	(*SignedAction)(nil),              // 37: declog.v1.SignedAction
+	(*SignedClaim)(nil),               // 38: declog.v1.SignedClaim
+	(*ConfigurationVersion)(nil),      // 39: declog.v1.ConfigurationVersion
+	(*SuspensionRecord)(nil),          // 40: declog.v1.SuspensionRecord
+	(*RestrictionRecord)(nil),         // 41: declog.v1.RestrictionRecord
+	(*Proposal)(nil),                  // 42: declog.v1.Proposal
+	(*QuorumCertificate)(nil),         // 43: declog.v1.QuorumCertificate
+	(*EntryRange)(nil),                // 44: declog.v1.EntryRange
+	(*SearchQuery)(nil),               // 45: declog.v1.SearchQuery
+	(*Manifest)(nil),                  // 46: declog.v1.Manifest
+	(*Change)(nil),                    // 47: declog.v1.Change
+	(*Policy)(nil),                    // 48: declog.v1.Policy
+	(*Vote)(nil),                      // 49: declog.v1.Vote
+	(*OutageStatus)(nil),              // 50: declog.v1.OutageStatus
+	(*DriftStatus)(nil),               // 51: declog.v1.DriftStatus
+	(*ArchiveStatus)(nil),             // 52: declog.v1.ArchiveStatus
+	(*FailingDomain)(nil),             // 53: declog.v1.FailingDomain
+	(*EscalationStatus)(nil),          // 54: declog.v1.EscalationStatus
+	(*IndexRange)(nil),                // 55: declog.v1.IndexRange
+	(*LatencyStatus)(nil),             // 56: declog.v1.LatencyStatus
+	(*ClientGroupStatus)(nil),         // 57: declog.v1.ClientGroupStatus
+	(*ListEscalationsRequest)(nil),    // 58: declog.v1.ListEscalationsRequest
+	(*GetEvidenceBatchRequest)(nil),   // 59: declog.v1.GetEvidenceBatchRequest
+	(*ReadBallotsRequest)(nil),        // 60: declog.v1.ReadBallotsRequest
+	(*GetJudgeReportRequest)(nil),     // 61: declog.v1.GetJudgeReportRequest
+	(*GetDecisionTimingRequest)(nil),  // 62: declog.v1.GetDecisionTimingRequest
+	(*ProveConsistencyRequest)(nil),   // 63: declog.v1.ProveConsistencyRequest
+	(*ListEscalationsResponse)(nil),   // 64: declog.v1.ListEscalationsResponse
+	(*GetEvidenceBatchResponse)(nil),  // 65: declog.v1.GetEvidenceBatchResponse
+	(*ReadBallotsResponse)(nil),       // 66: declog.v1.ReadBallotsResponse
+	(*GetJudgeReportResponse)(nil),    // 67: declog.v1.GetJudgeReportResponse
+	(*GetDecisionTimingResponse)(nil), // 68: declog.v1.GetDecisionTimingResponse
+	(*ProveConsistencyResponse)(nil),  // 69: declog.v1.ProveConsistencyResponse
+	(*EpochChain)(nil),                // 70: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
 	32, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
@@ -2924,52 +2947,55 @@ var file_declog_v1_api_proto_depIdxs = []int32{
 	54, // 35: declog.v1.GetStatusResponse.escalations:type_name -> declog.v1.EscalationStatus
 	55, // 36: declog.v1.GetStatusResponse.pending_heights:type_name -> declog.v1.IndexRange
 	55, // 37: declog.v1.GetStatusResponse.pending_observation_heights:type_name -> declog.v1.IndexRange
-	56, // 38: declog.v1.GetStatusResponse.client_groups:type_name -> declog.v1.ClientGroupStatus
-	28, // 39: declog.v1.ResourceUsage.steps:type_name -> declog.v1.StepHistogram
-	27, // 40: declog.v1.ResourceUsage.peer_traffic:type_name -> declog.v1.TrafficCounter
-	30, // 41: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
-	31, // 42: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
-	1,  // 43: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	9,  // 44: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	11, // 45: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	13, // 46: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
-	57, // 47: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
-	15, // 48: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	58, // 49: declog.v1.DecisionService.GetEvidenceBatch:input_type -> declog.v1.GetEvidenceBatchRequest
-	59, // 50: declog.v1.DecisionService.ReadBallots:input_type -> declog.v1.ReadBallotsRequest
-	17, // 51: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 52: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 53: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
-	7,  // 54: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	24, // 55: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	19, // 56: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	60, // 57: declog.v1.DecisionService.GetJudgeReport:input_type -> declog.v1.GetJudgeReportRequest
-	61, // 58: declog.v1.DecisionService.ProveConsistency:input_type -> declog.v1.ProveConsistencyRequest
-	23, // 59: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	21, // 60: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 61: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	10, // 62: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	12, // 63: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	14, // 64: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	62, // 65: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
-	16, // 66: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	63, // 67: declog.v1.DecisionService.GetEvidenceBatch:output_type -> declog.v1.GetEvidenceBatchResponse
-	64, // 68: declog.v1.DecisionService.ReadBallots:output_type -> declog.v1.ReadBallotsResponse
-	18, // 69: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 70: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 71: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
-	8,  // 72: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	25, // 73: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	20, // 74: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	65, // 75: declog.v1.DecisionService.GetJudgeReport:output_type -> declog.v1.GetJudgeReportResponse
-	66, // 76: declog.v1.DecisionService.ProveConsistency:output_type -> declog.v1.ProveConsistencyResponse
-	67, // 77: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	22, // 78: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	61, // [61:79] is the sub-list for method output_type
-	43, // [43:61] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	56, // 38: declog.v1.GetStatusResponse.latency:type_name -> declog.v1.LatencyStatus
+	57, // 39: declog.v1.GetStatusResponse.client_groups:type_name -> declog.v1.ClientGroupStatus
+	28, // 40: declog.v1.ResourceUsage.steps:type_name -> declog.v1.StepHistogram
+	27, // 41: declog.v1.ResourceUsage.peer_traffic:type_name -> declog.v1.TrafficCounter
+	30, // 42: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
+	31, // 43: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
+	1,  // 44: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	9,  // 45: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	11, // 46: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	13, // 47: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
+	58, // 48: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
+	15, // 49: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	59, // 50: declog.v1.DecisionService.GetEvidenceBatch:input_type -> declog.v1.GetEvidenceBatchRequest
+	60, // 51: declog.v1.DecisionService.ReadBallots:input_type -> declog.v1.ReadBallotsRequest
+	17, // 52: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 53: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 54: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
+	7,  // 55: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	24, // 56: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	19, // 57: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	61, // 58: declog.v1.DecisionService.GetJudgeReport:input_type -> declog.v1.GetJudgeReportRequest
+	62, // 59: declog.v1.DecisionService.GetDecisionTiming:input_type -> declog.v1.GetDecisionTimingRequest
+	63, // 60: declog.v1.DecisionService.ProveConsistency:input_type -> declog.v1.ProveConsistencyRequest
+	23, // 61: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 62: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 63: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 64: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 65: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 66: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	64, // 67: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
+	16, // 68: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	65, // 69: declog.v1.DecisionService.GetEvidenceBatch:output_type -> declog.v1.GetEvidenceBatchResponse
+	66, // 70: declog.v1.DecisionService.ReadBallots:output_type -> declog.v1.ReadBallotsResponse
+	18, // 71: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 72: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 73: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
+	8,  // 74: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 75: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 76: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	67, // 77: declog.v1.DecisionService.GetJudgeReport:output_type -> declog.v1.GetJudgeReportResponse
+	68, // 78: declog.v1.DecisionService.GetDecisionTiming:output_type -> declog.v1.GetDecisionTimingResponse
+	69, // 79: declog.v1.DecisionService.ProveConsistency:output_type -> declog.v1.ProveConsistencyResponse
+	70, // 80: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 81: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	63, // [63:82] is the sub-list for method output_type
+	44, // [44:63] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
@@ -2988,6 +3014,7 @@ func file_declog_v1_api_proto_init() {
 	file_declog_v1_governance_proto_init()
 	file_declog_v1_health_proto_init()
 	file_declog_v1_judgereport_proto_init()
+	file_declog_v1_latency_proto_init()
 	file_declog_v1_load_proto_init()
 	file_declog_v1_log_proto_init()
 	file_declog_v1_outage_proto_init()

@@ -46,6 +46,7 @@ type PeerMessage struct {
 	//	*PeerMessage_Rationale
 	//	*PeerMessage_Probe
 	//	*PeerMessage_ProbeAnswer
+	//	*PeerMessage_TimingProbe
 	//	*PeerMessage_LoadReport
 	//	*PeerMessage_HandoverReport
 	//	*PeerMessage_ConfigurationPoll
@@ -272,6 +273,15 @@ func (x *PeerMessage) GetProbeAnswer() *ProbeAnswer {
 	return nil
 }
 
+func (x *PeerMessage) GetTimingProbe() *TimingProbe {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_TimingProbe); ok {
+			return x.TimingProbe
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetLoadReport() *LoadReport {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_LoadReport); ok {
@@ -394,6 +404,10 @@ type PeerMessage_ProbeAnswer struct {
 	ProbeAnswer *ProbeAnswer `protobuf:"bytes,31,opt,name=probe_answer,json=probeAnswer,proto3,oneof"`
 }
 
+type PeerMessage_TimingProbe struct {
+	TimingProbe *TimingProbe `protobuf:"bytes,32,opt,name=timing_probe,json=timingProbe,proto3,oneof"`
+}
+
 type PeerMessage_LoadReport struct {
 	LoadReport *LoadReport `protobuf:"bytes,50,opt,name=load_report,json=loadReport,proto3,oneof"`
 }
@@ -449,6 +463,8 @@ func (*PeerMessage_Rationale) isPeerMessage_Body() {}
 func (*PeerMessage_Probe) isPeerMessage_Body() {}
 
 func (*PeerMessage_ProbeAnswer) isPeerMessage_Body() {}
+
+func (*PeerMessage_TimingProbe) isPeerMessage_Body() {}
 
 func (*PeerMessage_LoadReport) isPeerMessage_Body() {}
 
@@ -1420,7 +1436,7 @@ var File_declog_v1_peer_proto protoreflect.FileDescriptor
 
 const file_declog_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\x1a\x19declog/v1/rationale.proto\"\xdc\v\n" +
+	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x1bdeclog/v1/consistency.proto\x1a\x18declog/v1/evidence.proto\x1a\x17declog/v1/latency.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\x1a\x19declog/v1/rationale.proto\"\x99\f\n" +
 	"\vPeerMessage\x12;\n" +
 	"\tconsensus\x18\x01 \x01(\v2\x1b.declog.v1.ConsensusMessageH\x00R\tconsensus\x128\n" +
 	"\bevidence\x18\x02 \x01(\v2\x1a.declog.v1.EvidenceMessageH\x00R\bevidence\x121\n" +
@@ -1443,7 +1459,8 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	" \x01(\v2\x19.declog.v1.ArchiveMessageH\x00R\aarchive\x12;\n" +
 	"\trationale\x18\v \x01(\v2\x1b.declog.v1.RationaleMessageH\x00R\trationale\x12(\n" +
 	"\x05probe\x18\x1e \x01(\v2\x10.declog.v1.ProbeH\x00R\x05probe\x12;\n" +
-	"\fprobe_answer\x18\x1f \x01(\v2\x16.declog.v1.ProbeAnswerH\x00R\vprobeAnswer\x128\n" +
+	"\fprobe_answer\x18\x1f \x01(\v2\x16.declog.v1.ProbeAnswerH\x00R\vprobeAnswer\x12;\n" +
+	"\ftiming_probe\x18  \x01(\v2\x16.declog.v1.TimingProbeH\x00R\vtimingProbe\x128\n" +
 	"\vload_report\x182 \x01(\v2\x15.declog.v1.LoadReportH\x00R\n" +
 	"loadReport\x12D\n" +
 	"\x0fhandover_report\x18< \x01(\v2\x19.declog.v1.HandoverReportH\x00R\x0ehandoverReport\x12M\n" +
@@ -1562,11 +1579,12 @@ var file_declog_v1_peer_proto_goTypes = []any{
 	(*RationaleMessage)(nil),         // 25: declog.v1.RationaleMessage
 	(*Probe)(nil),                    // 26: declog.v1.Probe
 	(*ProbeAnswer)(nil),              // 27: declog.v1.ProbeAnswer
-	(*LoadReport)(nil),               // 28: declog.v1.LoadReport
-	(*ProveConsistencyRequest)(nil),  // 29: declog.v1.ProveConsistencyRequest
-	(*QuorumCertificate)(nil),        // 30: declog.v1.QuorumCertificate
-	(*Block)(nil),                    // 31: declog.v1.Block
-	(*ProveConsistencyResponse)(nil), // 32: declog.v1.ProveConsistencyResponse
+	(*TimingProbe)(nil),              // 28: declog.v1.TimingProbe
+	(*LoadReport)(nil),               // 29: declog.v1.LoadReport
+	(*ProveConsistencyRequest)(nil),  // 30: declog.v1.ProveConsistencyRequest
+	(*QuorumCertificate)(nil),        // 31: declog.v1.QuorumCertificate
+	(*Block)(nil),                    // 32: declog.v1.Block
+	(*ProveConsistencyResponse)(nil), // 33: declog.v1.ProveConsistencyResponse
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
 	16, // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
@@ -1589,25 +1607,26 @@ var file_declog_v1_peer_proto_depIdxs = []int32{
 	25, // 17: declog.v1.PeerMessage.rationale:type_name -> declog.v1.RationaleMessage
 	26, // 18: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
 	27, // 19: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
-	28, // 20: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
-	6,  // 21: declog.v1.PeerMessage.handover_report:type_name -> declog.v1.HandoverReport
-	5,  // 22: declog.v1.PeerMessage.configuration_poll:type_name -> declog.v1.ConfigurationPoll
-	5,  // 23: declog.v1.PeerMessage.configuration_answer:type_name -> declog.v1.ConfigurationPoll
-	10, // 24: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
-	11, // 25: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
-	12, // 26: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
-	29, // 27: declog.v1.SyncRequest.consistency:type_name -> declog.v1.ProveConsistencyRequest
-	8,  // 28: declog.v1.SyncRequest.snapshot_refusal:type_name -> declog.v1.SnapshotRefusal
-	30, // 29: declog.v1.SyncRequest.fork_certificate:type_name -> declog.v1.QuorumCertificate
-	15, // 30: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	31, // 31: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	14, // 32: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
-	32, // 33: declog.v1.SyncResponse.consistency:type_name -> declog.v1.ProveConsistencyResponse
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	28, // 20: declog.v1.PeerMessage.timing_probe:type_name -> declog.v1.TimingProbe
+	29, // 21: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
+	6,  // 22: declog.v1.PeerMessage.handover_report:type_name -> declog.v1.HandoverReport
+	5,  // 23: declog.v1.PeerMessage.configuration_poll:type_name -> declog.v1.ConfigurationPoll
+	5,  // 24: declog.v1.PeerMessage.configuration_answer:type_name -> declog.v1.ConfigurationPoll
+	10, // 25: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
+	11, // 26: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
+	12, // 27: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
+	30, // 28: declog.v1.SyncRequest.consistency:type_name -> declog.v1.ProveConsistencyRequest
+	8,  // 29: declog.v1.SyncRequest.snapshot_refusal:type_name -> declog.v1.SnapshotRefusal
+	31, // 30: declog.v1.SyncRequest.fork_certificate:type_name -> declog.v1.QuorumCertificate
+	15, // 31: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	32, // 32: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	14, // 33: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
+	33, // 34: declog.v1.SyncResponse.consistency:type_name -> declog.v1.ProveConsistencyResponse
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -1619,6 +1638,7 @@ func file_declog_v1_peer_proto_init() {
 	file_declog_v1_consensus_proto_init()
 	file_declog_v1_consistency_proto_init()
 	file_declog_v1_evidence_proto_init()
+	file_declog_v1_latency_proto_init()
 	file_declog_v1_load_proto_init()
 	file_declog_v1_log_proto_init()
 	file_declog_v1_mempool_proto_init()
@@ -1645,6 +1665,7 @@ func file_declog_v1_peer_proto_init() {
 		(*PeerMessage_Rationale)(nil),
 		(*PeerMessage_Probe)(nil),
 		(*PeerMessage_ProbeAnswer)(nil),
+		(*PeerMessage_TimingProbe)(nil),
 		(*PeerMessage_LoadReport)(nil),
 		(*PeerMessage_HandoverReport)(nil),
 		(*PeerMessage_ConfigurationPoll)(nil),

@@ -162,17 +162,20 @@ async function showIdentity(signal) {
 async function followHealth() {
   for (let shownText = ""; ; await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS))) {
     /** @type {HealthPage} */
-    const { problems, warnings, validators = [], domains = [] } = await fetchJSON("health", AbortSignal.timeout(10 * POLL_INTERVAL_MS))
+    const { problems, warnings, validators = [], domains = [], slow = [] } = await fetchJSON("health", AbortSignal.timeout(10 * POLL_INTERVAL_MS))
       .catch((error) => ({ problems: [`The health of the log is unknown: ${error.message}`], warnings: [] }));
-    const unreadyNames = validators.filter(({ ready }) => !ready).map(({ name, endpoint }) => name || endpoint);
+    const unreadyNames = validators.filter(({ ready }) => !ready)
+      .map(({ name, lineage, endpoint }) => name ? `${name} (${lineage})` : endpoint);
     const observedNames = domains.filter(({ state }) => state === "observed").map(({ name }) => name);
     const messages = [
       ...problems,
       ...(unreadyNames.length > 0 ? [`${unreadyNames.length} of ${validators.length} validators are not ready: ${unreadyNames.join(", ")}`] : []),
+      ...slow.map(({ description }) => description),
       ...(observedNames.length > 0 ? [`Gateways pass the calls of the observed domains whatever the votes: ${observedNames.join(", ")}`] : []),
       ...warnings.map((warning) => `Warning: ${warning}`),
     ];
-    const state = problems.length > 0 ? "failing" : unreadyNames.length > 0 ? "degraded" : observedNames.length > 0 ? "observed" : warnings.length > 0 ? "warning" : "healthy";
+    const state = problems.length > 0 ? "failing" : unreadyNames.length > 0 ? "degraded" : observedNames.length > 0 ? "observed"
+      : slow.length > 0 ? "slow" : warnings.length > 0 ? "warning" : "healthy";
     const text = JSON.stringify([state, messages]);
     if (text !== shownText) {
       shownText = text;

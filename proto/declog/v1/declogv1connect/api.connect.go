@@ -75,6 +75,9 @@ const (
 	// DecisionServiceGetJudgeReportProcedure is the fully-qualified name of the DecisionService's
 	// GetJudgeReport RPC.
 	DecisionServiceGetJudgeReportProcedure = "/declog.v1.DecisionService/GetJudgeReport"
+	// DecisionServiceGetDecisionTimingProcedure is the fully-qualified name of the DecisionService's
+	// GetDecisionTiming RPC.
+	DecisionServiceGetDecisionTimingProcedure = "/declog.v1.DecisionService/GetDecisionTiming"
 	// DecisionServiceProveConsistencyProcedure is the fully-qualified name of the DecisionService's
 	// ProveConsistency RPC.
 	DecisionServiceProveConsistencyProcedure = "/declog.v1.DecisionService/ProveConsistency"
@@ -119,6 +122,8 @@ type DecisionServiceClient interface {
 	JudgeCase(context.Context, *v1.JudgeCaseRequest) (*v1.JudgeCaseResponse, error)
 	// GetJudgeReport returns the usage of the validator's judge, and the verdicts of its shadow judge.
 	GetJudgeReport(context.Context, *v1.GetJudgeReportRequest) (*v1.GetJudgeReportResponse, error)
+	// GetDecisionTiming returns the validator's unverified account of where the time of one decision went.
+	GetDecisionTiming(context.Context, *v1.GetDecisionTimingRequest) (*v1.GetDecisionTimingResponse, error)
 	// ProveConsistency links two checkpoints. It answers NOT_FOUND only if the validator is up to date with fewer than second_size entries.
 	ProveConsistency(context.Context, *v1.ProveConsistencyRequest) (*v1.ProveConsistencyResponse, error)
 	// GetEpochs returns the proofs of the membership changes that the validator knows.
@@ -228,6 +233,12 @@ func NewDecisionServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(decisionServiceMethods.ByName("GetJudgeReport")),
 			connect.WithClientOptions(opts...),
 		),
+		getDecisionTiming: connect.NewClient[v1.GetDecisionTimingRequest, v1.GetDecisionTimingResponse](
+			httpClient,
+			baseURL+DecisionServiceGetDecisionTimingProcedure,
+			connect.WithSchema(decisionServiceMethods.ByName("GetDecisionTiming")),
+			connect.WithClientOptions(opts...),
+		),
 		proveConsistency: connect.NewClient[v1.ProveConsistencyRequest, v1.ProveConsistencyResponse](
 			httpClient,
 			baseURL+DecisionServiceProveConsistencyProcedure,
@@ -251,24 +262,25 @@ func NewDecisionServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // decisionServiceClient implements DecisionServiceClient.
 type decisionServiceClient struct {
-	submit           *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
-	getDecision      *connect.Client[v1.GetDecisionRequest, v1.GetDecisionResponse]
-	readLog          *connect.Client[v1.ReadLogRequest, v1.ReadLogResponse]
-	search           *connect.Client[v1.SearchRequest, v1.SearchResponse]
-	listEscalations  *connect.Client[v1.ListEscalationsRequest, v1.ListEscalationsResponse]
-	getEvidence      *connect.Client[v1.GetEvidenceRequest, v1.GetEvidenceResponse]
-	getEvidenceBatch *connect.Client[v1.GetEvidenceBatchRequest, v1.GetEvidenceBatchResponse]
-	readBallots      *connect.Client[v1.ReadBallotsRequest, v1.ReadBallotsResponse]
-	getRationale     *connect.Client[v1.GetRationaleRequest, v1.GetRationaleResponse]
-	submitAction     *connect.Client[v1.SubmitActionRequest, v1.SubmitActionResponse]
-	submitClaim      *connect.Client[v1.SubmitClaimRequest, v1.SubmitClaimResponse]
-	getConfiguration *connect.Client[v1.GetConfigurationRequest, v1.GetConfigurationResponse]
-	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
-	judgeCase        *connect.Client[v1.JudgeCaseRequest, v1.JudgeCaseResponse]
-	getJudgeReport   *connect.Client[v1.GetJudgeReportRequest, v1.GetJudgeReportResponse]
-	proveConsistency *connect.Client[v1.ProveConsistencyRequest, v1.ProveConsistencyResponse]
-	getEpochs        *connect.Client[v1.GetEpochsRequest, v1.EpochChain]
-	setFaults        *connect.Client[v1.SetFaultsRequest, v1.SetFaultsResponse]
+	submit            *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
+	getDecision       *connect.Client[v1.GetDecisionRequest, v1.GetDecisionResponse]
+	readLog           *connect.Client[v1.ReadLogRequest, v1.ReadLogResponse]
+	search            *connect.Client[v1.SearchRequest, v1.SearchResponse]
+	listEscalations   *connect.Client[v1.ListEscalationsRequest, v1.ListEscalationsResponse]
+	getEvidence       *connect.Client[v1.GetEvidenceRequest, v1.GetEvidenceResponse]
+	getEvidenceBatch  *connect.Client[v1.GetEvidenceBatchRequest, v1.GetEvidenceBatchResponse]
+	readBallots       *connect.Client[v1.ReadBallotsRequest, v1.ReadBallotsResponse]
+	getRationale      *connect.Client[v1.GetRationaleRequest, v1.GetRationaleResponse]
+	submitAction      *connect.Client[v1.SubmitActionRequest, v1.SubmitActionResponse]
+	submitClaim       *connect.Client[v1.SubmitClaimRequest, v1.SubmitClaimResponse]
+	getConfiguration  *connect.Client[v1.GetConfigurationRequest, v1.GetConfigurationResponse]
+	getStatus         *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	judgeCase         *connect.Client[v1.JudgeCaseRequest, v1.JudgeCaseResponse]
+	getJudgeReport    *connect.Client[v1.GetJudgeReportRequest, v1.GetJudgeReportResponse]
+	getDecisionTiming *connect.Client[v1.GetDecisionTimingRequest, v1.GetDecisionTimingResponse]
+	proveConsistency  *connect.Client[v1.ProveConsistencyRequest, v1.ProveConsistencyResponse]
+	getEpochs         *connect.Client[v1.GetEpochsRequest, v1.EpochChain]
+	setFaults         *connect.Client[v1.SetFaultsRequest, v1.SetFaultsResponse]
 }
 
 // Submit calls declog.v1.DecisionService.Submit.
@@ -406,6 +418,15 @@ func (c *decisionServiceClient) GetJudgeReport(ctx context.Context, req *v1.GetJ
 	return nil, err
 }
 
+// GetDecisionTiming calls declog.v1.DecisionService.GetDecisionTiming.
+func (c *decisionServiceClient) GetDecisionTiming(ctx context.Context, req *v1.GetDecisionTimingRequest) (*v1.GetDecisionTimingResponse, error) {
+	response, err := c.getDecisionTiming.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ProveConsistency calls declog.v1.DecisionService.ProveConsistency.
 func (c *decisionServiceClient) ProveConsistency(ctx context.Context, req *v1.ProveConsistencyRequest) (*v1.ProveConsistencyResponse, error) {
 	response, err := c.proveConsistency.CallUnary(ctx, connect.NewRequest(req))
@@ -466,6 +487,8 @@ type DecisionServiceHandler interface {
 	JudgeCase(context.Context, *v1.JudgeCaseRequest) (*v1.JudgeCaseResponse, error)
 	// GetJudgeReport returns the usage of the validator's judge, and the verdicts of its shadow judge.
 	GetJudgeReport(context.Context, *v1.GetJudgeReportRequest) (*v1.GetJudgeReportResponse, error)
+	// GetDecisionTiming returns the validator's unverified account of where the time of one decision went.
+	GetDecisionTiming(context.Context, *v1.GetDecisionTimingRequest) (*v1.GetDecisionTimingResponse, error)
 	// ProveConsistency links two checkpoints. It answers NOT_FOUND only if the validator is up to date with fewer than second_size entries.
 	ProveConsistency(context.Context, *v1.ProveConsistencyRequest) (*v1.ProveConsistencyResponse, error)
 	// GetEpochs returns the proofs of the membership changes that the validator knows.
@@ -571,6 +594,12 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 		connect.WithSchema(decisionServiceMethods.ByName("GetJudgeReport")),
 		connect.WithHandlerOptions(opts...),
 	)
+	decisionServiceGetDecisionTimingHandler := connect.NewUnaryHandlerSimple(
+		DecisionServiceGetDecisionTimingProcedure,
+		svc.GetDecisionTiming,
+		connect.WithSchema(decisionServiceMethods.ByName("GetDecisionTiming")),
+		connect.WithHandlerOptions(opts...),
+	)
 	decisionServiceProveConsistencyHandler := connect.NewUnaryHandlerSimple(
 		DecisionServiceProveConsistencyProcedure,
 		svc.ProveConsistency,
@@ -621,6 +650,8 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 			decisionServiceJudgeCaseHandler.ServeHTTP(w, r)
 		case DecisionServiceGetJudgeReportProcedure:
 			decisionServiceGetJudgeReportHandler.ServeHTTP(w, r)
+		case DecisionServiceGetDecisionTimingProcedure:
+			decisionServiceGetDecisionTimingHandler.ServeHTTP(w, r)
 		case DecisionServiceProveConsistencyProcedure:
 			decisionServiceProveConsistencyHandler.ServeHTTP(w, r)
 		case DecisionServiceGetEpochsProcedure:
@@ -694,6 +725,10 @@ func (UnimplementedDecisionServiceHandler) JudgeCase(context.Context, *v1.JudgeC
 
 func (UnimplementedDecisionServiceHandler) GetJudgeReport(context.Context, *v1.GetJudgeReportRequest) (*v1.GetJudgeReportResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.GetJudgeReport is not implemented"))
+}
+
+func (UnimplementedDecisionServiceHandler) GetDecisionTiming(context.Context, *v1.GetDecisionTimingRequest) (*v1.GetDecisionTimingResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.GetDecisionTiming is not implemented"))
 }
 
 func (UnimplementedDecisionServiceHandler) ProveConsistency(context.Context, *v1.ProveConsistencyRequest) (*v1.ProveConsistencyResponse, error) {
