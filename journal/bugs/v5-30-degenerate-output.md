@@ -17,9 +17,14 @@
 **A regression.** A model that tested the fix had an agent that judged every case, and answered only the probe in prose. Its lineage got an outage at the upgrade. Such an answer now fails a probe only after the agent has given a usable one since the validator's start (`TestAgentThatNeverGaveAUsableAnswerToTheProbePassesIt`).
 A model that judged every case, and answered only a few probes usably, still got an outage. Now such an answer fails a probe only while the endpoint's latest case was not assessed (`TestUnusableAnswersToProbesAreNoFailureWhileCasesAreAssessed`, which fails without that).
 
-**Open.** A validator that starts while its model is degenerate counts it as healthy (`TestModelThatIsDegenerateAtTheStartFailsAsAProvider`, an expected failure). Counting the first case's unusable answer as proof was considered:
-one such case would then disable for good a model that answers only the probe in prose, because a failed endpoint gets no cases. As for [L21](l21-agent-without-probe.md), a fix needs a probe with a case that the model is known to assess.
+**The rest, fixed in release 0.6.** A validator that started while its model was degenerate counted it as healthy. And if a model had stopped answering the probe usably, one unusable case started a lasting outage.
+Both had the root of [L21](l21-agent-without-probe.md): the validator inferred from an agent's history what a refused probe means, and a broken model has the same history as one that does not support the probe.
+Such an endpoint now gets a reference case, a recent commit whose verdict is discarded, and that answer decides. It needs no proposal, so an idle validator finds the fault.
+`TestIdleValidatorFindsADegenerateModelAndItsRepair` runs that on processes.
+
+A log without a commit has no reference case. There an unusable answer from an agent that has assessed nothing is no longer final, and three such cases fail the agent, as three errors already did (`TestModelThatIsDegenerateAtTheStartFailsAsAProvider`).
+Until then, that agent cannot be told from one that answers only the probe in prose. Failing it at the first case was rejected, because one case that is too long would disable that agent.
+
+Requiring a verdict on the probe would have deleted all these states. It was rejected, because agents that follow the documentation of 0.5 would fail at the upgrade.
 
 **Rejected design.** An error in place of the agent's abstention needs no change in the validator. But one harmful case that is too long for the model would then be a failed call, and prevent every profile.
-
-The same fix would end a remainder that a tester showed: if a model has stopped answering the probe usably, one unusable case starts an outage that lasts until it does again.

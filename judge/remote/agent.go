@@ -36,7 +36,9 @@ type agent struct {
 	hasUsableProbeAnswer bool
 	// hasAssessedCase is set by the first answer to any other case.
 	hasAssessedCase bool
-	clock           healthClock
+	// initialUnusableCount counts the unusable answers to cases. It matters only until hasAssessedCase.
+	initialUnusableCount int
+	clock                healthClock
 }
 
 // waitUntil requires the mutex, and releases it while it waits.

@@ -172,7 +172,9 @@ func (e *endpoint) closeConnections() {
 	for _, closed := range e.connections {
 		closed.abortCalls(errClosed)
 	}
-	e.cancelProbes(e.agent.getHealthTime())
+	if e.cancelProbes(e.agent.getHealthTime()); e.isReferenceRunning {
+		e.cancelReference()
+	}
 	e.agent.notifyWaiters()
 }
 

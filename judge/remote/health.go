@@ -29,7 +29,7 @@ const (
 	caseLimitLifetime = 5 * time.Second
 )
 
-// health decides whether an endpoint works. Only the probe case can show a failure, because clients choose the other cases.
+// health decides whether an endpoint works. Only the probe case and a reference case can show a failure, because clients choose the other cases.
 // Each probe has its own connection and takes no slot. See journal/decisions/provider-failures.md.
 //
 //	State      Fields        New cases  Ends when
@@ -38,6 +38,7 @@ const (
 //	failed     fault         no         an answer: recovered. Meanwhile, if isConcurrent, its calls move to other endpoints
 //	recovered  recoveredAt   yes        lossDelay passes: working. If it has lost a probe, its earlier calls are repeated
 type health struct {
+	reference
 	fault                   error
 	isCheckScheduled        bool
 	answeredAt, recoveredAt time.Time
@@ -126,12 +127,17 @@ func (e *endpoint) observeCall(result callResult, duration time.Duration) {
 		e.callDuration.addSample(duration)
 		e.nextReconnectAt, e.caseLimitedUntil = time.Time{}, time.Time{}
 		e.agent.hasAssessedCase, e.isLatestCaseAssessed = true, true
+		if e.referenceResult == referenceRefused {
+			e.referenceResult = referenceUnknown
+		}
 		e.recordAnswer(result.kind)
 	case resultRateLimited:
 		e.recordAnswer(result.kind)
 		e.caseLimitedUntil = e.answeredAt.Add(judge.GetRetryDelay(result.err) + caseLimitLifetime)
 	case resultCaseError, resultTimeout, resultFailed:
-		e.hasUnreportedRecovery, e.isLatestCaseAssessed = false, false
+		if e.hasUnreportedRecovery, e.isLatestCaseAssessed = false, false; result.isUnusableAnswer() {
+			e.agent.initialUnusableCount++
+		}
 		e.requestProbe()
 	}
 }
@@ -306,20 +312,7 @@ func (e *endpoint) startDueProbe(now time.Time) {
 }
 
 func (e *endpoint) observeProbe(startedAt, now time.Time, result callResult) {
-	switch {
-	case result.isUnusableAnswer() && e.agent.hasUsableProbeAnswer && !e.isLatestCaseAssessed:
-		result = e.newCaseError()
-	case result.isUnusableAnswer(): // The model may answer only the probe in this way.
-		result.kind = resultAssessed
-	case result.kind == resultAssessed && !judge.IsFailureReason(result.judgment.Vote.GetAbstentionReason()):
-		e.agent.hasUsableProbeAnswer = true
-	}
-	if result.kind == resultAssessed && judge.IsFailureReason(result.judgment.Vote.GetAbstentionReason()) {
-		result.kind = resultCaseError
-	}
-	if result.kind == resultCaseError && e.agent.hasAssessedProbe {
-		result.kind = resultFailed
-	}
+	result = e.interpretProbe(result)
 	hadFailed := e.fault != nil
 	e.probeResult, e.probeStartedAt, e.probeEndedAt = result, startedAt, now
 	switch result.kind {

@@ -26,6 +26,9 @@ type Options struct {
 	CallTimeout time.Duration
 	// SignatureLifetime is the time from a client's signature to its expiry, which calibration cases imitate.
 	SignatureLifetime time.Duration
+	// ReadReferenceCase, if not nil, returns a case that the log has committed. An endpoint gets one if it answers
+	// the probe case without a verdict. The verdict is discarded.
+	ReadReferenceCase func(ctx context.Context, judgeVersion string) (*justification.Case, error)
 	Logger            *slog.Logger
 }
 

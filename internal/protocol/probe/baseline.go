@@ -10,7 +10,7 @@ const (
 	AgentUnknown AgentState = iota
 	// AgentFailsAllCases has failed on the probe case and on its first live ones. A verdict ends that state.
 	AgentFailsAllCases
-	// AgentAssessesProbe is final.
+	// AgentAssessesProbe ends only with ErrUnsupported.
 	AgentAssessesProbe
 )
 
@@ -47,7 +47,7 @@ func (d *JudgeDetector) SyncBaseline(baseline *Baseline, judgeVersion string) {
 	switch recorded := baseline.GetState(judgeVersion); {
 	case d.hasAssessedProbe:
 		baseline.SetState(judgeVersion, AgentAssessesProbe)
-	case recorded == AgentAssessesProbe:
+	case recorded == AgentAssessesProbe && !d.isProbeUnsupported:
 		d.hasAssessedProbe, d.isSuspected = true, true // An outage may have begun in the previous epoch.
 	case d.initialErrorCount < 0:
 		baseline.SetState(judgeVersion, AgentUnknown)

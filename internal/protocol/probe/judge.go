@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"errors"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/judge"
@@ -15,6 +16,9 @@ const (
 	// baselineIntervalTicks separates the probes of a judge that has never assessed the probe case.
 	baselineIntervalTicks = int(30 * time.Second / TickInterval)
 )
+
+// ErrUnsupported accompanies an error on the probe case from a judge that has just assessed a reference case.
+var ErrUnsupported = errors.New("the agent assesses cases, but not the probe case")
 
 // JudgeDetector decides when a validator probes its own judge, and whether that has failed. A live case can trigger
 // a probe and can show that the judge works. Only the probe case can show that it has failed, because clients choose the others.
@@ -33,6 +37,8 @@ type JudgeDetector struct {
 	hasProbeFailed, isWorking bool
 	// refusesProbe is set if the judge has never assessed the probe case, and has attributed its last error to that case.
 	refusesProbe bool
+	// isProbeUnsupported is set if the last probe has ended with ErrUnsupported, which overrules a Baseline.
+	isProbeUnsupported bool
 	// hasResponded is set by the first verdict, or probe that did not fail.
 	hasResponded bool
 	// initialErrorCount is the number of errors on live cases before the first verdict, or -1 after that.
@@ -102,10 +108,14 @@ func (d *JudgeDetector) HandleLiveResult(judgment judge.Judgment, err error) {
 
 // HandleProbeResult records the end of a call on the probe case.
 func (d *JudgeDetector) HandleProbeResult(judgment judge.Judgment, err error) {
+	isUnsupported := errors.Is(err, ErrUnsupported)
+	if isUnsupported {
+		d.hasAssessedProbe, d.initialErrorCount, d.isSuspected, err = false, -1, false, nil
+	}
 	result := classifyCall(judgment, err)
 	next := JudgeDetector{
 		hasAssessedProbe: d.hasAssessedProbe, baselineTicks: baselineIntervalTicks, hasProbeFailed: d.hasProbeFailed || result == resultFailed || result == resultCaseError,
-		initialErrorCount: d.initialErrorCount,
+		initialErrorCount: d.initialErrorCount, isProbeUnsupported: isUnsupported,
 	}
 	switch {
 	case result == resultAssessed:

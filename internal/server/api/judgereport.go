@@ -59,10 +59,18 @@ func (s *Server) ReadShadowCase(ctx context.Context, index uint64, judgeVersion 
 	if err := backend.Replica.GetIngress().CheckCapacity(); err != nil {
 		return nil, err
 	}
+	return readDecidedCase(ctx, backend, index, judgeVersion)
+}
+
+// readDecidedCase fails if the validator is busy.
+func readDecidedCase(
+	ctx context.Context, backend *Backend, index uint64, judgeVersion string,
+) (*justification.Case, error) {
 	entry, err := backend.readEntry(ctx, index)
 	if err != nil {
 		return nil, err
 	}
+	log := backend.Replica.GetGovernance().Log
 	domain, signed := log.FindDomainByPolicy(entry.GetDecision().GetPolicyDigest()), entry.GetDecision().GetSignedProposal()
 	if domain == nil {
 		return nil, fmt.Errorf("the policy of entry %d is no longer in force", index)

@@ -60,18 +60,25 @@ func (n *node) connectAgents() (err error) {
 		}
 		return nil
 	}
-	if n.agents, err = n.newRouter(n.config.Agents); err != nil {
+	if n.agents, err = n.newRouter(n.config.Agents, n.readReferenceCase); err != nil {
 		return err
 	}
 	n.judgeUsage = judgeusage.NewTracker()
 	return n.connectShadowJudge()
 }
 
-func (n *node) newRouter(agents []remote.Config) (*remote.Router, error) {
+func (n *node) readReferenceCase(ctx context.Context, judgeVersion string) (*justification.Case, error) {
+	return n.server.ReadReferenceCase(ctx, judgeVersion)
+}
+
+// newRouter takes remote.Options.ReadReferenceCase.
+func (n *node) newRouter(
+	agents []remote.Config, readReferenceCase func(context.Context, string) (*justification.Case, error),
+) (*remote.Router, error) {
 	return remote.NewRouter(agents, remote.Options{
 		Key: n.key, Logger: n.logger, SignatureLifetime: time.Duration(n.log.Parameters.GetMaxProposalLifetimeMs()/2) * time.Millisecond,
 		JudgeTimeout: time.Duration(n.log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond,
-		CallTimeout:  n.getCallTimeout(),
+		CallTimeout:  n.getCallTimeout(), ReadReferenceCase: readReferenceCase,
 	})
 }
 

@@ -38,7 +38,7 @@ func (n *node) connectShadowJudge() (err error) {
 	if n.config.Shadow == nil || n.config.IsReadOnly {
 		return nil
 	}
-	if n.candidateAgents, err = n.newRouter(n.config.listCandidateAgents()); err != nil {
+	if n.candidateAgents, err = n.newRouter(n.config.listCandidateAgents(), nil); err != nil {
 		return err
 	}
 	n.shadow = shadow.NewRunner(shadow.Options{
