@@ -175,6 +175,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [The escalation queue](decisions/escalation-queue.md)
 - [Deployment, shutdown, monitoring and the web page](decisions/operations.md)
 - [Status and other commands with silent validators](decisions/status.md)
+- [Naming the validator that is slow](decisions/slow-validators.md)
 - [Health, search results and model responses that can be trusted](decisions/truthful-answers.md)
 - [Reviewers and the webhook](decisions/reviewers.md)
 

@@ -53,7 +53,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [L18](l18-liar-stores-secret-of-javascript-client.md) | Closed | one liar could store the secret of a JavaScript submission |
 | [L19](l19-export-hides-commits.md) | Closed | a damaged, foreign or edited export hid commits |
 | [L20](l20-canceled-submission.md) | Closed | A canceled submission kills a validator |
-| [L21](l21-agent-without-probe.md) | Open | a repaired agent that cannot answer the probe stays failed (open) |
+| [L21](l21-agent-without-probe.md) | Closed | a repaired agent that cannot answer the probe stayed failed |
 | [L22](l22-stalled-uploads-exclude-clients.md) | Closed | stalled uploads excluded other clients' large bundles |
 | [L23](l23-long-round-trip.md) | Open | with a long round trip, faulty leaders stop commits for over 10 s |
 | [L24](l24-minimum-and-budget.md) | Closed | a change committed whose honest rejections exceeded a lineage's budget |
@@ -129,7 +129,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-27](v5-27-shadow-after-redaction.md) | Closed | A shadow judge gets an item after its redaction |
 | [V5-28](v5-28-labels-exclude-sound-lineage.md) | Closed | Labels exclude a sound lineage that rejects slowly |
 | [V5-29](v5-29-early-label-and-comma.md) | Closed | an early label, or a comma in a source, prevented calibration |
-| [V5-30](v5-30-degenerate-output.md) | Open | a model with degenerate output counted as healthy |
+| [V5-30](v5-30-degenerate-output.md) | Closed | a model with degenerate output counted as healthy |
 | [V5-31](v5-31-late-result.md) | Closed | a late result outdated no evidence |
 | [V5-32](v5-32-retry-stops-blocking.md) | Closed | a retry stopped blocking dependent changes seconds after its pass |
 | [V5-33](v5-33-corrupt-backup-omitted.md) | Closed | after a refusal for a corrupt backup, the proposer omitted that report and committed |
