@@ -29,9 +29,11 @@ func TestVoteWindowLimitsAGrowingBacklogBeforeItsDecisionsAreLate(t *testing.T) 
 	const delay = voteDelayMargin * 7 / 8
 	for pendingCount, expectsLimit := range map[int]bool{35: false, 500: true} {
 		var window VoteWindow
-		sample := Sample{Interval: tick, VoteDelays: []time.Duration{delay, delay}, PendingCount: pendingCount}
+		for range 50 {
+			window.Update(Sample{Interval: tick, VoteDelays: []time.Duration{tick, tick}, PendingCount: 2})
+		}
 		for range 10 {
-			window.Update(sample)
+			window.Update(Sample{Interval: tick, VoteDelays: []time.Duration{delay, delay}, PendingCount: pendingCount})
 		}
 		if window.isLimited != expectsLimit {
 			t.Errorf("with %d pending, isLimited is %t, expected %t", pendingCount, window.isLimited, expectsLimit)
