@@ -113,6 +113,7 @@ func (s *Service) holdBundle(r *record, account int, verified *verifiedBundle) {
 	if r.held == nil {
 		r.held = &heldBundle{contentSize: verified.packed.contentSize}
 		copy(r.held.manifestDigest[:], r.attempt.GetSignedProposal().GetProposal().GetManifestDigest())
+		s.recordLargeBundle(r)
 	} else {
 		s.dropPackedBundle(r)
 		r.held.isReplaced, r.held.isLost = !r.held.isLost, false

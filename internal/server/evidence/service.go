@@ -111,6 +111,8 @@ type Service struct {
 	// unpackedBytes is the sum of getPinnedBytes over all records.
 	unpackedBytes uint64
 	spool         *spool
+	// largeBundleIDs is the next result of TakeLargeBundleIDs.
+	largeBundleIDs []signing.Digest
 
 	computeJobs, diskJobs *jobQueue
 	// A fetch is speculative if too few validators hold a shard to guarantee its success. It has its own limiter,

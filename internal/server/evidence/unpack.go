@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/server/load"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -9,6 +10,19 @@ import (
 func (s *Service) Unpack(packed, manifestDigest []byte) (*bundle.Bundle, error) {
 	_, unpacked, err := s.codec.unpackStoredBundle(packed, manifestDigest)
 	return unpacked.bundle, err
+}
+
+func (s *Service) recordLargeBundle(r *record) {
+	if r.held.contentSize >= load.MinLargeBundleBytes {
+		s.largeBundleIDs = append(s.largeBundleIDs, r.id)
+	}
+}
+
+// TakeLargeBundleIDs returns the attempts for which GetContentSize has begun to return at least
+// load.MinLargeBundleBytes since the last call. It must be called regularly.
+func (s *Service) TakeLargeBundleIDs() (attemptIDs []signing.Digest) {
+	attemptIDs, s.largeBundleIDs = s.largeBundleIDs, nil
+	return attemptIDs
 }
 
 // GetContentSize returns the uncompressed size of the attempt's bundle, if this validator holds a verified copy.

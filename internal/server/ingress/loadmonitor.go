@@ -134,9 +134,8 @@ func (m *loadMonitor) recordProposals(result *ledger.Result, now time.Duration) 
 		if decidedClients = append(decidedClients, client); !wasPending { // This block has also stored it.
 			storedClients = append(storedClients, client)
 		}
-		m.sample.ClusterPackedBytes, m.decisionPause = m.sample.ClusterPackedBytes+decision.GetEncoding().
-			GetPackedSize(),
-			0
+		m.sample.ClusterPackedBytes += decision.GetEncoding().GetPackedSize()
+		m.decisionPause = 0
 		if decision.GetOutcome() != pb.Outcome_OUTCOME_ESCALATED { // An escalation may have waited for a timeout.
 			m.sample.VoteDelays = append(m.sample.VoteDelays, voteDelay)
 		}
@@ -150,18 +149,16 @@ func (m *loadMonitor) addPending(attempt *ledger.Attempt) {
 		return
 	}
 	packedSize := attempt.Header.GetEncoding().GetPackedSize()
-	contentSize, isHeld := m.config.Evidence.GetContentSize(attempt.ID)
+	contentSize, _ := m.config.Evidence.GetContentSize(attempt.ID)
 	m.pending.addAttempt(attempt.ID, pendingAttempt{
-		client: getClient(
-			attempt.Header,
-		),
+		client:      getClient(attempt.Header),
 		domain:      string(attempt.Header.GetPolicyDigest()),
 		proposalID:  attempt.ProposalID,
 		storedAt:    m.config.GetElapsed(),
 		bundleBytes: int64(max(packedSize, contentSize)),
 		diskBytes:   int64(packedSize)/int64(m.config.Log.Committee.GetFaultTolerance()+1) + shardOverheadBytes,
 		isOwn:       attempt.GetIngresses().Contains(m.config.Self),
-	}, isHeld)
+	})
 }
 
 // adoptLedger is for a ledger that was restored from a snapshot.
@@ -184,15 +181,17 @@ func (m *loadMonitor) adoptLedger() {
 func (m *loadMonitor) updateLimits() {
 	now, sample, faultyCount := m.config.GetElapsed(), m.sample, m.config.Log.ByzantineCount
 	sample.Interval, sample.PendingCount = max(now-m.sampledAt, time.Millisecond), len(m.pending.attempts)
-	sample.IsClusterOverloaded, sample.JudgeTime = m.credits.CountOverloaded() > faultyCount, m.credits.GetJudgeTime(
-		faultyCount,
-	)
+	sample.IsClusterOverloaded = m.credits.CountOverloaded() > faultyCount
+	sample.JudgeTime = m.credits.GetJudgeTime(faultyCount)
 	m.config.Panels.SetJudgeTime(sample.JudgeTime)
 	if now/time.Second != m.sampledAt/time.Second && m.config.GetRoundTrip != nil {
 		m.updateDistances()
 	}
 	m.sample, m.sampledAt = load.Sample{}, now
-	m.pending.updateSizes(now, m.config.Evidence.GetContentSize)
+	for _, id := range m.config.Evidence.TakeLargeBundleIDs() {
+		contentSize, _ := m.config.Evidence.GetContentSize(id)
+		m.pending.updateSize(id, contentSize)
+	}
 	m.controller.RecordBlock(m.pending.takeChanges(), nil)
 
 	credit := &pb.Credit{

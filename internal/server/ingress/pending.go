@@ -1,16 +1,11 @@
 package ingress
 
 import (
-	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/server/load"
 	"github.com/pilgrim-cloud/declog/signing"
 )
-
-// contentSizeTimeout is the time after an attempt's storage for which the size of its bundle is polled.
-// A validator that is no reader of the bundle never learns it, and holds only a shard.
-const contentSizeTimeout = 2 * time.Second
 
 type pendingAttempt struct {
 	client, domain string
@@ -30,17 +25,13 @@ type pendingAttempt struct {
 type pendingAttempts struct {
 	attempts    map[signing.Digest]pendingAttempt
 	diskBacklog load.DiskBacklog
-	// unsizedIDs lists the attempts whose uncompressed size updateSizes has yet to read.
-	unsizedIDs []signing.Digest
 	// changes holds those since the last call of takeChanges.
 	changes []load.PendingChange
 }
 
-func (p *pendingAttempts) addAttempt(id signing.Digest, attempt pendingAttempt, isSized bool) {
+func (p *pendingAttempts) addAttempt(id signing.Digest, attempt pendingAttempt) {
 	p.attempts[id] = attempt
-	if p.countAttempt(attempt, 1); !isSized {
-		p.unsizedIDs = append(p.unsizedIDs, id)
-	}
+	p.countAttempt(attempt, 1)
 }
 
 func (p *pendingAttempts) removeAttempt(id signing.Digest) (removed pendingAttempt, wasPending bool) {
@@ -65,19 +56,11 @@ func (p *pendingAttempts) takeChanges() []load.PendingChange {
 	return changes
 }
 
-// updateSizes replaces the packed size of each attempt in unsizedIDs whose bundle has been unpacked.
-func (p *pendingAttempts) updateSizes(now time.Duration, getContentSize func(signing.Digest) (uint64, bool)) {
-	p.unsizedIDs = slices.DeleteFunc(p.unsizedIDs, func(id signing.Digest) bool {
-		attempt, isPending := p.attempts[id]
-		if !isPending {
-			return true
-		}
-		size, isHeld := getContentSize(id)
-		if int64(size) > attempt.bundleBytes {
-			p.removeAttempt(id)
-			attempt.bundleBytes = int64(size)
-			p.addAttempt(id, attempt, true)
-		}
-		return isHeld || now-attempt.storedAt > contentSizeTimeout
-	})
+// updateSize replaces the packed size of an attempt whose bundle has arrived after its storage.
+func (p *pendingAttempts) updateSize(id signing.Digest, contentSize uint64) {
+	if attempt, isPending := p.attempts[id]; isPending && int64(contentSize) > attempt.bundleBytes {
+		p.removeAttempt(id)
+		attempt.bundleBytes = int64(contentSize)
+		p.addAttempt(id, attempt)
+	}
 }

@@ -10,11 +10,9 @@ import (
 
 func newPendingAttempt(id signing.Digest, packedBytes int64) *pendingAttempts {
 	pending := &pendingAttempts{attempts: map[signing.Digest]pendingAttempt{}}
-	pending.addAttempt(id, pendingAttempt{bundleBytes: packedBytes}, false)
+	pending.addAttempt(id, pendingAttempt{bundleBytes: packedBytes})
 	return pending
 }
-
-func getUnknownSize(signing.Digest) (uint64, bool) { return 0, false }
 
 func TestBundleUnpackedAfterItsStorageIsCountedAndRefundedUncompressed(t *testing.T) {
 	const contentBytes = 16 << 20
@@ -27,25 +25,12 @@ func TestBundleUnpackedAfterItsStorageIsCountedAndRefundedUncompressed(t *testin
 		controller.RecordBlock(pending.takeChanges(), nil)
 		return controller.CheckSubmission("", load.MinLargeBundleBytes, load.NoTimeout)
 	}
-	pending.updateSizes(0, getUnknownSize)
-	pending.updateSizes(time.Second, func(signing.Digest) (uint64, bool) { return contentBytes, true })
+	pending.updateSize(id, contentBytes)
 	if err := checkSubmission(); err == nil {
 		t.Errorf("a further bundle is admitted beside %d bytes, expected a refusal", contentBytes)
 	}
 	pending.removeAttempt(id)
 	if err := checkSubmission(); err != nil {
 		t.Errorf("after removeAttempt, a further bundle gets %v, expected nil", err)
-	}
-}
-
-func TestSizeOfAnAbsentBundleIsNotPolledAfterTheTimeout(t *testing.T) {
-	pending := newPendingAttempt(signing.Digest{1}, 1000)
-	pending.updateSizes(contentSizeTimeout+1, getUnknownSize)
-	if len(pending.unsizedIDs) != 0 || pending.attempts[signing.Digest{1}].bundleBytes != 1000 {
-		t.Errorf(
-			"len(unsizedIDs) = %d and bundleBytes = %d, expected 0 and 1000",
-			len(pending.unsizedIDs),
-			pending.attempts[signing.Digest{1}].bundleBytes,
-		)
 	}
 }
