@@ -57,3 +57,19 @@ On 64 VMs, with relays for distant members but the earlier interval, one run at 
 | The leader's link | Its time adds to each round trip. [Relays](relays.md#large-committees-bursts-and-regions) now serve distant members, and a direct proposal goes to them first |
 | Timeouts | No term ended without a fault |
 | TCP's slow start after idle time, and pacing | Not measured. The simulator has neither. A socket cannot turn the first off, so the deployment guide names the host's setting |
+
+## What grows with the committee
+
+CPU profiles of `BenchmarkScale` show the shipped code with fake signatures, in rounds of 10 to 13 ms. At 2,000/s, a validator of 128 took about 13% more CPU time than one of 64. The ingress's sends and the signatures come on top of that.
+
+| Work | Growth | Finding |
+|---|---|---|
+| Bundles and judge calls of one validator | None | A panel is half of the committee at any size |
+| Messages with rationales that one validator gets | None per block | The interval of the batches grows with `N`, which costs a decision one more block with 128 and three with 256 |
+| Sends of an ingress | `N` per proposal | **Changed.** The rate of one ingress now falls with `N` above 64, so 2,000/s take 50 ingresses instead of 32 with 128 validators |
+| Signatures of a certificate and of the ballots | `N` per round | 8% of a validator's CPU time with 64. Longer rounds offset it |
+| Reed-Solomon coding by checkers | `N²` per check for small inputs | The library builds its multiplication tables in each call. A check of 12 KB took 0.14, 0.18 and 1.6 ms with 64, 128 and 256 validators. With 256 it was the largest item of the profile |
+| The search for a ballot's signature in the certificate | `N²` per round | 0.15 ms with 256, off the loop. Not changed |
+| The leader's loop | `N` per round | It is 67% to 76% busy with 64, so it probably sets the round of larger committees |
+
+The library has no call that keeps those tables, and uses its faster GFNI code for over ten shards only on goroutines of its own. Another code would change the shard roots.

@@ -57,3 +57,19 @@ With 16 validators on six cores at 100/s, each of five later runs had exactly on
 | From 5 s after the leader became slow | 389, 208, 202, **1,058**, 384 |
 
 Four runs met the aim of 1.5 times. The hypervisor stole up to half of the CPU time in each, so they show the handover, but not its gain.
+
+## A quicker decision
+
+On 64 VMs, a first leader that lost 31% of its CPU time resigned after 4 and 10 s. An idle host loses nothing, so that time starts with the load. Reading the rule against those runs gave three causes:
+
+| Cause | Change |
+|---|---|
+| The least share over 2.5 s of a mean over 2 s takes 4 s to rise | Stolen time counts for each half second, and the median over 2.4 s decides. One pause still does not move it |
+| A successor whose range spanned both thresholds was neither fast nor slow, and each further poll waited twice as long | A report has one number |
+| On a machine that steals a tenth from everyone, vain polls had raised the interval to 16 s before the leader became slow | The interval starts over when the leader's loss has grown by a tenth. A successor that runs 1.5 times as much is better too, whatever it loses |
+
+In the scripted cluster the leader now resigns within 1.9 s of a change, with a common loss of 0, 15% or 40%. The meter adds up to a second for stolen time. Late sleeps still count over 5 s, now with twice the samples,
+because they are noisy on a shared machine: a leader that was stopped for 80 of every 100 ms resigned after 4.2 s on an overloaded one.
+
+**The first version resigned without a cause.** It compared the two medians. Validators on one machine read its stolen time up to half a second apart, so a common rise reached the leader's median first.
+A run on real processes had one unexplained resignation, and `TestLossThatAllHostsShareCausesNoHandover` then reproduced this cause. The leader now takes the lesser of its median and its latest share, and a follower the greater.
