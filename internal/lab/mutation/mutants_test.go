@@ -637,7 +637,7 @@ var mutants = []mutant{
 	},
 	{
 		"statements follow the attempt to another block",
-		[]patch{{"internal/server/voting/statements.go", "t.proposedIn, t.sent, t.sentSequence = blockID, ballot.Statement{}, 0", "t.proposedIn = blockID"}},
+		[]patch{{"internal/server/voting/statements.go", "t.proposedIn, t.sent, t.sentSequence = blockID, sentFacts{}, 0", "t.proposedIn = blockID"}},
 		simPackage, "TestVictimsOfDecoyBlocksAreCounted", "has no commit",
 	},
 	{

@@ -8,6 +8,12 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
+// sentFacts is the part of a ballot.Statement that a task remembers.
+type sentFacts struct {
+	Stored, Checked bool
+	Vote            *pb.Vote
+}
+
 // findPosition returns the position by which a statement can refer to the attempt.
 func (v *Voter) findPosition(t *task) (ballot.Position, bool) {
 	if t.admitted != nil {
@@ -32,7 +38,7 @@ func (v *Voter) getGroupKey(t *task) signing.Digest {
 // What was sent for its position in another block is sent again, because that block may be orphaned.
 func (t *task) setProposingBlock(blockID signing.Digest) {
 	if t.admitted == nil && t.proposedIn != blockID {
-		t.proposedIn, t.sent, t.sentSequence = blockID, ballot.Statement{}, 0
+		t.proposedIn, t.sent, t.sentSequence = blockID, sentFacts{}, 0
 	}
 }
 
@@ -92,7 +98,7 @@ func (v *Voter) TakeStatements(body *pb.Ballot, sequence uint64, maxBytes int) [
 		if statement.Stored || statement.Checked || statement.Vote != nil || len(statement.Confirmations) > 0 {
 			maxBytes -= size
 			statements = append(statements, statement)
-			t.sent = ballot.Statement{Stored: isShardDurable, Checked: t.isChecked, Vote: cmp.Or(statement.Vote, t.sent.Vote)}
+			t.sent = sentFacts{Stored: isShardDurable, Checked: t.isChecked, Vote: cmp.Or(statement.Vote, t.sent.Vote)}
 			t.sentSequence, t.confirmations = sequence, nil
 		}
 		if t.isUnsent = t.shardSyncNumber != 0 && !isShardDurable; t.isUnsent {
@@ -113,7 +119,7 @@ func (v *Voter) RequeueLost() {
 		if t.isRemoved || t.sentSequence == 0 || !v.config.Outbox.IsSettled(t.sentSequence) {
 			continue
 		}
-		var recorded ballot.Statement
+		var recorded sentFacts
 		awaitsBatch := false
 		if attempt := t.admitted; attempt != nil {
 			recorded.Stored = t.sent.Stored && attempt.StoredBy.Contains(self)

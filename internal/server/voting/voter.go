@@ -105,7 +105,7 @@ type task struct {
 	judgment
 
 	// sent is the union of the statements sent; sentSequence is the latest ballot that had one.
-	sent              ballot.Statement
+	sent              sentFacts
 	sentSequence      uint64
 	isUnsent, isUncut bool
 	isRemoved         bool
@@ -323,7 +323,7 @@ func (v *Voter) adoptAttempt(t *task, attempt *ledger.Attempt) {
 		v.evidence.Retain(attempt.ID)
 		v.fallbacks.admittedCount++
 	} else if t.admitted != attempt {
-		t.sent, t.sentSequence = ballot.Statement{}, 0 // The new record may lack the statements of the old one.
+		t.sent, t.sentSequence = sentFacts{}, 0 // The new record may lack the statements of the old one.
 	}
 	t.admitted, t.ordered = attempt, attempt.Header
 	if t.earlyBundle != nil {
