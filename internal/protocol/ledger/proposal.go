@@ -88,7 +88,7 @@ func identifyProposal(source *pb.Proposal, encodedProposal, encodedChange []byte
 // if it has expired or its configuration is no longer in force.
 type proposal struct {
 	// The fields up to votes are those that each vote reads.
-	isChanged, isCanary bool
+	isChanged, isCanary, isRemoved bool
 	// isBeyondAttemptLimit is set if the votes can only refuse the proposal. With a bypassReason, they are those of an objection check.
 	isBeyondAttemptLimit bool
 	// bypassReason is set if the proposal escalates, once it is available, without votes.
@@ -136,8 +136,7 @@ type proposal struct {
 	voteTimer, canaryOrder link[proposal]
 	order                  link[proposal]
 	// preserved is the encoding that Ledger.draft needs, from the first change until the draft has taken it.
-	preserved []byte
-	isRemoved bool
+	preserved string
 
 	// firstAttempt and attemptsArray spare most proposals two allocations.
 	attemptsArray [1]*Attempt
@@ -209,7 +208,7 @@ func (l *Ledger) addProposal(p *proposal) {
 // removeProposal closes the proposal's attempts and forgets it. isPenalized adds its change to the cooldown.
 func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 	l.preserveProposal(p)
-	if p.isRemoved = true; p.preserved == nil {
+	if p.isRemoved = true; p.preserved == "" {
 		p.order.remove()
 	}
 	for _, attempt := range p.attempts {

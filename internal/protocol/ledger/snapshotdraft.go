@@ -115,10 +115,10 @@ func (l *Ledger) advanceSnapshot() {
 
 // preserveProposal encodes p as the draft needs it, unless that is done or unnecessary. p may be nil.
 func (l *Ledger) preserveProposal(p *proposal) {
-	if d := l.draft; d != nil && p != nil && d.lacksProposal(p) && p.preserved == nil {
+	if d := l.draft; d != nil && p != nil && d.lacksProposal(p) && p.preserved == "" {
 		d.buffer.Encoded = d.buffer.Encoded[:0]
 		p.writeMessage(&d.buffer)
-		p.preserved = slices.Clone(d.buffer.Encoded)
+		p.preserved = string(d.buffer.Encoded)
 	}
 }
 
@@ -200,8 +200,8 @@ func encodeProposals(prefix []byte, proposals []*proposal, isForDraft bool) []sn
 	}
 	w := wire.Writer{Encoded: slices.Grow(prefix, byteCount)}
 	for _, p := range proposals {
-		if isForDraft && p.preserved != nil {
-			w.Encoded, p.preserved = append(w.Encoded, p.preserved...), nil
+		if isForDraft && p.preserved != "" {
+			w.Encoded, p.preserved = append(w.Encoded, p.preserved...), ""
 		} else {
 			p.writeMessage(&w)
 		}
