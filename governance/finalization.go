@@ -38,7 +38,8 @@ func findFinalization(operations []*pb.Operation) *pb.Finalization {
 
 func (e *editor) finalizeVersion(finalization *pb.Finalization) error {
 	current, version := e.current.Committee.GetVersion(), finalization.GetVersion()
-	verifierVersion, lowestVerifierVersion := finalization.GetMinVerifierVersion(), max(e.MinVerifierVersion, signing.BaseVersion)
+	verifierVersion := finalization.GetMinVerifierVersion()
+	lowestVerifierVersion := max(e.MinVerifierVersion, signing.BaseVersion)
 	switch {
 	case e.current.NeedsUpgrade():
 		return errors.New("the log has protocol version 1; sign its upgrade first")
@@ -70,7 +71,7 @@ func CheckUpgraded(log *genesis.Log, action *pb.Action, upgraded validatorset.Se
 		ErrNotUpgraded, names, finalization.GetVersion())
 	switch err := checkCommitsContinue(log, upgraded); {
 	case err != nil:
-		return fmt.Errorf("%w, and are too many for --allow-missing: if %d of the others lie, %w",
+		return fmt.Errorf("%w, and are too many for --allow-missing: without them and f = %d others, %w",
 			cause, log.ByzantineCount, err)
 	case !finalization.GetAllowsMissing():
 		return fmt.Errorf("%w; upgrade and start them, or draft the finalization with --allow-missing", cause)

@@ -3,13 +3,12 @@ import {createPublicKey, sign, X509Certificate} from 'node:crypto';
 import {once} from 'node:events';
 import {request} from 'node:https';
 import {connect} from 'node:tls';
+import {protocolVersion} from './epochs.js';
 import {requireCondition} from './primitives.js';
 
 /** @import {KeyObject} from 'node:crypto' */
 /** @import {TLSSocket} from 'node:tls' */
 
-/** The latest protocol version whose entries this client verifies. */
-const protocolVersion = '6';
 /** Exceeds any receipt and any response of GetEpochs. */
 const maxResponseBytes = 32 << 20;
 /** Each object, array and element takes far more memory than its bytes once it is decoded. A receipt has about 70 objects for each epoch of 64 validators. */
@@ -102,7 +101,7 @@ export function formatRequest(message) {
 export async function callMethod(socket, logId, method, message, signal, readHeaders) {
   try {
     const body = formatRequest(message);
-    const headers = {'Content-Type': 'application/json', 'Declog-Log-Id': logId.toString('hex'), 'Declog-Protocol-Version': protocolVersion};
+    const headers = {'Content-Type': 'application/json', 'Declog-Log-Id': logId.toString('hex'), 'Declog-Protocol-Version': String(protocolVersion)};
     const options = {method: 'POST', path: `/declog.v1.DecisionService/${method}`, headers, createConnection: () => socket, signal};
     /** @type {import('node:http').IncomingMessage} */
     const response = await new Promise((resolve, reject) => {

@@ -4,7 +4,8 @@ import {buildSignedMessage, decodeBitmap, hashMessage, requireCondition, verifyS
 
 /** @import {Message} from './protobuf.js' */
 
-const protocolVersion = 6n;
+/** The latest protocol version whose signed fields this package knows. */
+export const protocolVersion = 6n;
 
 /**
  * Throws unless this verifier is recent enough for the checkpoints of the epoch.

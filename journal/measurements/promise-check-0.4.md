@@ -137,7 +137,7 @@ In runs 22 and 28, three sampled rationales were lost with their author's disk, 
 
 The checker lacked three documented rules. Each record passed once they were added.
 
-- e. After an upgrade, earlier authorizations and their claims without results cause [denials](../../docs/operations/upgrading.md#earlier-authorizations).
+- e. After an upgrade, earlier authorizations and their claims without results cause [denials](../../docs/operations/earlier-releases.md#earlier-authorizations).
 - f. A redaction is refused until all validators have reported the conversion of their rationales. The checker requires that it was not yet applied, and that the refusal ends.
 - g. One confirmed citation makes a rejection valid.
 

@@ -20,7 +20,8 @@ type ProtocolFlags struct {
 }
 
 func (f *ProtocolFlags) AddFlags(flags *pflag.FlagSet) {
-	flags.BoolVar(&f.isUpgrade, "upgrade", false, "move a log of an earlier release to the current protocol version and default judge timeouts")
+	flags.BoolVar(&f.isUpgrade, "upgrade", false,
+		"move a log of release 0.1 to the current rules and default judge timeouts; see also --finalize-version")
 	flags.BoolVar(&f.takesShippedPolicies, "shipped-policies", false, "replace each unedited policy of an earlier release with its current revision; needs --votes")
 	flags.StringArrayVar(&f.assignments, "parameter", nil, ParameterUsage)
 }

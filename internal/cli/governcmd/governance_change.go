@@ -3,6 +3,7 @@ package governcmd
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,6 +23,7 @@ type changeFlags struct {
 	allowsUncalibrated bool
 	members            memberFlags
 	protocol           console.ProtocolFlags
+	finalization       finalizationFlags
 
 	votesPaths, retainedPaths []string
 	risks                     riskFlags
@@ -41,7 +43,12 @@ A new policy, judge version or quarantine needs new profiles in the same change:
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return action.runAction(command, app, func(ctx context.Context, cluster *client.Client, state governance.State) (*governance.Draft, error) {
-				return change.buildDraft(ctx, app, logHistory{cluster, action.cluster.ConfigPath}, state, action.reason)
+				history := logHistory{cluster, action.cluster.ConfigPath}
+				draft, err := change.buildDraft(ctx, app, history, state, action.reason)
+				if err != nil {
+					return nil, err
+				}
+				return draft, change.finalization.checkUpgraded(ctx, cluster, draft.Signed.GetAction())
 			})
 		},
 	}
@@ -73,6 +80,7 @@ func (f *changeFlags) addFlags(flags *pflag.FlagSet) {
 	f.risks.addFlags(flags)
 	f.members.addFlags(flags)
 	f.protocol.AddFlags(flags)
+	f.finalization.addFlags(flags)
 	f.operators.addFlags(flags)
 }
 
@@ -89,7 +97,11 @@ func (f *changeFlags) buildDraft(ctx context.Context, app *console.Application, 
 	if err != nil {
 		return nil, err
 	}
-	operations = append(operations, others...)
+	finalizations, err := f.finalization.listOperations()
+	if err != nil {
+		return nil, err
+	}
+	operations = slices.Concat(operations, others, finalizations)
 	if len(operations)+len(f.votesPaths)+len(f.retainedPaths) == 0 {
 		return nil, console.NewUsageError("no operation is given")
 	}

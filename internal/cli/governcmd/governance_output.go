@@ -156,7 +156,11 @@ func printGovernanceStatus(app *console.Application, state governance.State) err
 	if count := len(state.Restrictions); count > 0 {
 		fmt.Fprintf(table, "  restrictions:\t%d; see 'declog restrictions list'\n", count)
 	}
-	fmt.Fprintf(table, "  protocol version:\t%d\n", state.Log.GetProtocolVersion())
+	version := state.Log.Committee.GetVersion()
+	if state.Log.NeedsUpgrade() {
+		version = state.Log.GetProtocolVersion()
+	}
+	fmt.Fprintf(table, "  protocol version:\t%d\n", version)
 	for _, parameter := range genesis.ListParameters(state.Log.Parameters) {
 		fmt.Fprintf(table, "  %s:\t%d\n", parameter.Name, parameter.Value)
 	}

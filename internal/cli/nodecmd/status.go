@@ -19,6 +19,7 @@ import (
 func NewStatusCommand(app *console.Application) *cobra.Command {
 	var flags console.ClusterFlags
 	var showsLatency bool
+	var stoppedName string
 	command := &cobra.Command{
 		Use:   "status --config C",
 		Short: "Show the leader, and the health of each validator, lineage and domain",
@@ -27,6 +28,9 @@ func NewStatusCommand(app *console.Application) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.CallCluster(command, func(_ context.Context, cluster *client.Client) error {
 				collected := health.CollectCluster(command.Context(), cluster, flags.Timeout)
+				if command.Flags().Changed("can-stop") {
+					return printStopCheck(app, collected, stoppedName)
+				}
 				collected.SampleHistory(command.Context(), func(ctx context.Context, index uint64) error { return readSample(ctx, cluster, index) }, flags.Timeout)
 				report := health.Summarize(collected)
 				if err := printStatus(app, report, cmp.Or(collected.Governance.Log, collected.Log), showsLatency); err != nil || len(report.Problems) == 0 {
@@ -38,6 +42,7 @@ func NewStatusCommand(app *console.Application) *cobra.Command {
 	}
 	flags.AddFlags(command, console.DefaultStatusTimeout)
 	command.Flags().BoolVar(&showsLatency, "latency", false, "also show the latency of each validator in each phase")
+	command.Flags().StringVar(&stoppedName, "can-stop", "", canStopUsage)
 	return command
 }
 
@@ -63,17 +68,19 @@ func printStatus(app *console.Application, report health.Summary, log *genesis.L
 	fmt.Fprintf(table, "Log %s, simulation: %t, epoch %d\n%d of %d endpoints ready; ordering needs %d of %d validators\n",
 		report.LogID, report.Simulation, report.Epoch, report.ReadyCount, len(report.Validators), report.QuorumSize, report.ValidatorCount)
 	writeSummary(table, report)
+	writeUpgrade(table, report.Upgrade)
 	writeSlowValidators(table, report)
-	fmt.Fprintln(table, "\nENDPOINT\tVALIDATOR\tVERSION\tTERM\tLEADER\tHEIGHT\tLAG\tENTRIES\tPENDING\tSTATE")
+	fmt.Fprintln(table, "\nENDPOINT\tVALIDATOR\tVERSION\tPROTOCOL\tTERM\tLEADER\tHEIGHT\tLAG\tENTRIES\tPENDING\tSTATE")
 	for _, validator := range report.Validators {
 		state := console.EscapeText(validator.State)
 		if validator.Error != "" {
-			fmt.Fprintf(table, "%s\t%s\t-\t-\t-\t-\t-\t-\t-\t%s\n",
+			fmt.Fprintf(table, "%s\t%s\t-\t-\t-\t-\t-\t-\t-\t-\t%s\n",
 				console.EscapeText(validator.Endpoint), console.EscapeText(cmp.Or(validator.Name, "-")), state)
 			continue
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%d\t%d\t%d\t%d\t%s\n", console.EscapeText(validator.Endpoint), console.EscapeText(validator.Name),
-			console.EscapeText(validator.Version), validator.Term, console.EscapeText(validator.Leader), validator.Height, validator.LagBlocks, validator.LogSize, validator.PendingProposals, state)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%d\t%d\t%d\t%d\t%s\n", console.EscapeText(validator.Endpoint), console.EscapeText(validator.Name),
+			console.EscapeText(validator.Version), describeProtocol(validator),
+			validator.Term, console.EscapeText(validator.Leader), validator.Height, validator.LagBlocks, validator.LogSize, validator.PendingProposals, state)
 	}
 	if showsLatency {
 		writeLatencies(table, report)

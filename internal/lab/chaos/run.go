@@ -34,6 +34,8 @@ type Options struct {
 	Cluster *devnet.Cluster
 	// Plan lists the faults to inject. If it is empty, a Cluster receives seeded faults.
 	Plan []PlannedFault
+	// Script, if set, runs in place of the faults. The load continues until it returns, and its error ends the run.
+	Script func(context.Context) error
 	// Replacement is the validator that joins if Cluster is nil. Its node is already running.
 	Replacement *pb.Member
 	// Byzantine lists the validators that the run makes Byzantine.
@@ -178,6 +180,9 @@ func (r *recorder) runLoadAndFaults(ctx context.Context) error {
 	}
 	group.Go(func() error {
 		defer isInjecting.Store(false)
+		if r.Script != nil {
+			return r.Script(ctx)
+		}
 		if err := injectFaults(ctx, start); err != nil && ctx.Err() == nil {
 			r.Logger.Error("a fault did not complete; the run continues, and its check will fail", "error", err)
 		}

@@ -194,8 +194,8 @@ func TestPayloadRoundTrips(t *testing.T) {
 	if payload := EncodePayload(nil); len(payload) != 0 {
 		t.Errorf("payload without ballots has %d bytes, expected 0", len(payload))
 	}
-	large := &pb.SignedBallot{Body: signing.Marshal(&pb.Ballot{Statements: bytes.Repeat([]byte("ballot"), MaxBytes/6)})}
-	for _, ballots := range [][]*pb.SignedBallot{nil, {{Body: []byte{8, 1}, Signature: []byte{2}}}, slices.Repeat([]*pb.SignedBallot{large}, 11)} {
+	large := &pb.SignedBallot{Body: bytes.Repeat([]byte("ballot"), MaxBytes/6)}
+	for _, ballots := range [][]*pb.SignedBallot{nil, {{Body: []byte{1}, Signature: []byte{2}}}, slices.Repeat([]*pb.SignedBallot{large}, 11)} {
 		decoded, err := DecodePayload(signing.ProtocolVersion, EncodePayload(ballots))
 		if err != nil || !proto.Equal(&pb.Payload{Ballots: decoded}, &pb.Payload{Ballots: ballots}) {
 			t.Errorf("decoded %d ballots with error %v, expected the %d encoded ones", len(decoded), err, len(ballots))

@@ -14,9 +14,12 @@ var getBodyType = sync.OnceValue(func() *schema.Type {
 	return schema.GetType((*pb.Ballot)(nil).ProtoReflect().Descriptor())
 })
 
-// CheckFields refuses a ballot with a field that the protocol version lacks. Decode reads every field that the release
-// knows, so its input must have passed CheckFields, as the results of DecodePayload and Verify have.
+// CheckFields and Decode together refuse a ballot with a field that the protocol version lacks. Decode reads all fields
+// that the release knows, so its input must have passed CheckFields, as the results of DecodePayload and Verify have.
 func CheckFields(version uint32, signed *pb.SignedBallot) error {
+	if version >= signing.ProtocolVersion { // No known field is later, and Decode refuses the unknown ones.
+		return nil
+	}
 	return getBodyType().Check(version, signed.GetBody())
 }
 

@@ -9,6 +9,9 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
+// earlierVersion makes CheckFields read the ballot, as in a mixed cluster.
+const earlierVersion = signing.ProtocolVersion - 1
+
 func signBallotWithAttempts(attemptCount int) *pb.SignedBallot {
 	digest, body := make([]byte, 32), &pb.Ballot{Validator: 1, Sequence: 1 << 20, TimestampMs: 1 << 40, MaxVersion: 7}
 	for range attemptCount {
@@ -31,7 +34,7 @@ func TestOnlyClientsAcceptABallotWithAnUnknownField(t *testing.T) {
 	t.Parallel()
 	valid := signBallotWithAttempts(1)
 	invalid := SignBody(testCommittee.Scope, testSigner, append(valid.GetBody(), rawproto.EncodeField(999, nil)...))
-	ballots := require.Value(DecodePayload(signing.ProtocolVersion, EncodePayload([]*pb.SignedBallot{invalid, valid})))
+	ballots := require.Value(DecodePayload(earlierVersion, EncodePayload([]*pb.SignedBallot{invalid, valid})))
 	if len(ballots) != 1 || require.Value(Decode(ballots[0])).GetMaxVersion() != 7 {
 		t.Fatalf("the payload has %d ballots, expected the one with max_version 7", len(ballots))
 	}
@@ -43,13 +46,13 @@ func TestOnlyClientsAcceptABallotWithAnUnknownField(t *testing.T) {
 	}
 }
 
-// The ledger of this release skips the same ballots with and without CheckFields.
+// The next release checks the fields of this version, and must accept each ballot that this release accepts.
 func FuzzCheckFieldsAcceptsWhatDecodeAccepts(f *testing.F) {
 	f.Add(signBallotWithAttempts(2).GetBody())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		signed := &pb.SignedBallot{Body: body, Signature: make([]byte, signing.SignatureSize)}
 		if _, err := Decode(signed); err == nil {
-			require.NoError(t, CheckFields(signing.ProtocolVersion, signed))
+			require.NoError(t, getBodyType().Check(signing.ProtocolVersion, signed.GetBody()))
 		}
 	})
 }
@@ -58,7 +61,7 @@ func BenchmarkBallotWithEightAttempts(b *testing.B) {
 	signed := signBallotWithAttempts(8)
 	b.Run("CheckFields", func(b *testing.B) {
 		for b.Loop() {
-			require.NoError(b, CheckFields(signing.ProtocolVersion, signed))
+			require.NoError(b, CheckFields(earlierVersion, signed))
 		}
 	})
 	b.Run("Decode", func(b *testing.B) {

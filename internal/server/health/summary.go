@@ -21,6 +21,8 @@ type Summary struct {
 	Warnings []string `json:"warnings"`
 	// Validators is in the order of the configuration's endpoints.
 	Validators []ValidatorStatus `json:"validators"`
+	// Upgrade is nil unless a rolling upgrade is in progress.
+	Upgrade *Upgrade `json:"upgrade,omitempty"`
 	// The fields below are the account of the reference validator of health.Cluster.
 	Leader string `json:"leader,omitempty"`
 	Term   uint64 `json:"term"`
@@ -63,6 +65,8 @@ type ValidatorStatus struct {
 	MaxRSSBytes            uint64        `json:"max_rss_bytes"`
 	Archive                ArchiveStatus `json:"archive"`
 	ProtocolVersion        uint32        `json:"protocol_version,omitempty"`
+	// EpochProtocolVersion is the version that the validator runs, and ProtocolVersion the highest that it implements.
+	EpochProtocolVersion uint32 `json:"epoch_protocol_version,omitempty"`
 	// Unusable means that a quorum reports the validator as unreachable, or its judge as failed.
 	Unusable bool `json:"unusable"`
 	// JudgeFault is the validator's own account of why its judge assesses no case.
@@ -126,6 +130,7 @@ func Summarize(cluster *Cluster) Summary {
 		Leader: reference.GetLeader(), Term: reference.GetTerm(), Report: cluster.Report, OpenEscalations: reference.GetEscalations().GetOpenCount(),
 		LeastRedundancy: convertArchiveStatus(reference.GetArchive()).LeastRedundancy, Drift: listDriftStatuses(reference),
 		ClientGroups: cluster.listClientGroups(), Slow: cluster.listSlowValidators(), Decisions: cluster.summarizeDecisions(),
+		Upgrade: cluster.summarizeUpgrade(),
 	}
 	if cluster.Err != nil {
 		report.HealthError = cluster.Err.Error()
@@ -154,6 +159,7 @@ func Summarize(cluster *Cluster) Summary {
 		validator.Name, validator.Lineage = cmp.Or(validator.Name, record.GetName()), record.GetLineage()
 		validator.Latency = convertLatency(status.GetLatency())
 		validator.State, validator.HasFault = describeValidator(validator), hasFault(validator)
+		validator.EpochProtocolVersion = status.GetProtocolVersion()
 		report.Validators = append(report.Validators, validator)
 	}
 	return report

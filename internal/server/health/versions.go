@@ -6,16 +6,17 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 const versionStep = "run the latest of these releases on all validators"
 
-// describeVersions returns "" unless the validators that answer have different protocol versions.
+// describeVersions returns "" unless the validators that answer have protocol versions that do not connect.
 func (c *Cluster) describeVersions() string {
 	groups := map[uint32]validatorset.Set{}
 	for _, endpoint := range c.Endpoints {
-		version := endpoint.ProtocolVersion
+		version := min(endpoint.ProtocolVersion, signing.BaseVersion) // Later releases run the version of the epoch.
 		if index, isMember := c.Log.FindValidatorByName(endpoint.Status.GetValidator()); isMember && version > 0 {
 			groups[version] = groups[version].Union(validatorset.New(index))
 		}

@@ -80,7 +80,8 @@ type Report struct {
 	EscalatedInOutageCount int           `json:"escalated_in_outage"`
 	Suspensions            []*Suspension `json:"suspensions"`
 	// Gaps lists each period of more than a second without a commit.
-	Gaps []Gap `json:"commit_gaps"`
+	Gaps         []Gap `json:"commit_gaps"`
+	LongestGapMs int64 `json:"longest_gap_ms"`
 }
 
 // checker holds the state of one Check call.

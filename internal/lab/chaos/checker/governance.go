@@ -106,7 +106,8 @@ func (c *checker) applyChange(state *governanceState, entry *pb.Entry) {
 		reference: &pb.ConfigurationReference{Sequence: sequence, EntryIndex: index, Digest: change.GetConfigurationDigest()},
 	}
 	for _, operation := range change.GetOperations() {
-		if operation.GetSetMembership() != nil {
+		if operation.GetSetMembership() != nil || operation.GetSetParameters() != nil ||
+			operation.GetFinalizeVersion() != nil {
 			start.epoch = current.epoch + 1
 		}
 		if record := operation.GetResume(); record != nil {

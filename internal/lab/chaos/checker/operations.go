@@ -56,6 +56,11 @@ func applyOperation(c *pb.Configuration, operation *pb.Operation) {
 		for _, member := range body.SetOperators.GetMembers() {
 			c.Operators.Members = append(c.Operators.Members, member.GetOperator())
 		}
+	case *pb.Operation_SetParameters:
+		proto.Merge(c.Parameters, body.SetParameters)
+	case *pb.Operation_FinalizeVersion:
+		c.ProtocolVersion = body.FinalizeVersion.GetVersion()
+		c.MinVerifierVersion = body.FinalizeVersion.GetMinVerifierVersion()
 	case *pb.Operation_SetMembership:
 		c.Validators, c.ByzantineCount = nil, body.SetMembership.GetByzantineCount()
 		for _, member := range body.SetMembership.GetMembers() {

@@ -69,7 +69,7 @@ func (c *checker) checkProgress() {
 
 	gaps := listGaps(commits, startMs, endMs)
 	for _, gap := range gaps {
-		if gap.LengthMs <= minReportedGapMs {
+		if c.report.LongestGapMs = max(c.report.LongestGapMs, gap.LengthMs); gap.LengthMs <= minReportedGapMs {
 			continue
 		}
 		c.report.Gaps = append(c.report.Gaps, gap)
