@@ -113,7 +113,8 @@ func checkSubmitter(client *genesis.Client, action *pb.Action) error {
 	}
 	if !client.HasRole(pb.Role_ROLE_OPERATOR) && action.GetEmergency().GetClient() != client.Name {
 		return newError(connect.CodePermissionDenied,
-			"client %q needs the operator role for any action but its own emergency authorizations", client.Name)
+			"client %q has none of the roles [ROLE_OPERATOR], so it may submit only its own emergency authorizations",
+			client.Name)
 	}
 	return nil
 }
