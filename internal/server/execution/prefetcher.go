@@ -23,17 +23,22 @@ type prefetcher struct {
 type prefetchedBlock struct {
 	height  uint64
 	payload []byte
+	// hasVerifiedBallots is that of ledger.Batch.
+	hasVerifiedBallots bool
 	// getBatch is nil until the job is started. Whichever of the job and the loop calls it first does the work.
 	getBatch func() *ledger.Batch
 }
 
-// addBlocks takes unverified blocks. They replace the queue unless they continue it.
-func (p *prefetcher) addBlocks(blocks []*pb.Block) {
+// addBlocks replaces the queue unless blocks continue it.
+func (p *prefetcher) addBlocks(blocks []*pb.Block, verified heightRange) {
 	if len(p.queue) > 0 && len(blocks) > 0 && blocks[0].GetHeader().GetHeight() != p.queue[len(p.queue)-1].height+1 {
 		p.queue = nil
 	}
 	for _, block := range blocks {
-		p.queue = append(p.queue, prefetchedBlock{height: block.GetHeader().GetHeight(), payload: block.GetPayload()})
+		height := block.GetHeader().GetHeight()
+		p.queue = append(p.queue, prefetchedBlock{
+			height: height, payload: block.GetPayload(), hasVerifiedBallots: verified.contains(height),
+		})
 	}
 	p.startJobs()
 }
@@ -44,7 +49,7 @@ func (p *prefetcher) startJobs() {
 		if next.getBatch != nil {
 			continue
 		}
-		getBatch := newBatchGetter(next.payload, p.finalized.GetGovernance().Log, false)
+		getBatch := newBatchGetter(next.payload, p.finalized.GetGovernance().Log, next.hasVerifiedBallots)
 		next.getBatch = getBatch
 		p.scheduler.RunJob(runloop.PoolOrdering, func() { getBatch() }, func() {})
 	}

@@ -132,8 +132,14 @@ func (e *Executor) recordContent(height uint64, batch *ledger.Batch) {
 // GetContentHeight returns the height of the highest proposed block that has more than heartbeats.
 func (e *Executor) GetContentHeight() uint64 { return e.contentHeight }
 
-// PrefetchBlocks starts decoding unverified blocks that a lagging or restarted replica is about to execute.
-func (e *Executor) PrefetchBlocks(blocks []*pb.Block) { e.prefetcher.addBlocks(blocks) }
+// PrefetchBlocks starts decoding unverified blocks that a lagging replica is about to execute.
+func (e *Executor) PrefetchBlocks(blocks []*pb.Block) { e.prefetcher.addBlocks(blocks, heightRange{}) }
+
+// PrefetchStoredBlocks is PrefetchBlocks for a restart. stored has the earlier run's result of GetVerifiedHeights,
+// whose ballots are not verified a second time. Another block at such a height is an orphan, and is rolled back.
+func (e *Executor) PrefetchStoredBlocks(blocks []*pb.Block, stored *pb.SafetyState) {
+	e.prefetcher.addBlocks(blocks, heightRange{stored.GetFirstVerifiedHeight(), stored.GetEndVerifiedHeight()})
+}
 
 // DropPrefetched frees the prefetched blocks that were never executed.
 func (e *Executor) DropPrefetched() { e.prefetcher.queue = nil }

@@ -19,6 +19,11 @@ const rollbackRetryInterval = time.Second
 // heightRange is half-open.
 type heightRange struct{ first, end uint64 }
 
+func (r heightRange) contains(height uint64) bool { return r.first <= height && height < r.end }
+
+// GetVerifiedHeights returns the half-open range of the latest finalized blocks whose ballots are all valid.
+func (e *Executor) GetVerifiedHeights() (first, end uint64) { return e.verified.first, e.verified.end }
+
 // recordVerified follows the finalization of the block at height.
 func (e *Executor) recordVerified(height uint64, batch *ledger.Batch) {
 	if !batch.AreBallotsValid() {
@@ -74,7 +79,7 @@ func (e *Executor) rebuildLedger(snapshot *ledger.Snapshot, height uint64, verif
 		if err != nil {
 			return nil, fmt.Errorf("read block %d: %w", next, err)
 		}
-		getBatch := newBatchGetter(block.GetPayload(), rebuilt.GetGovernance().Log, verified.first <= next && next < verified.end)
+		getBatch := newBatchGetter(block.GetPayload(), rebuilt.GetGovernance().Log, verified.contains(next))
 		decoders.Go(func() { getBatch() })
 		queue = append(queue, decodingBlock{block.GetHeader(), getBatch})
 		for ; len(queue) == maxDecodedBlocks || next == height && len(queue) > 0; queue = slices.Delete(queue, 0, 1) {

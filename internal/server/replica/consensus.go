@@ -142,7 +142,7 @@ func (r *Replica) sendBlocks(peer int, request *pb.BlockRequest) {
 }
 
 func (r *Replica) persistState(effect consensus.Persist) {
-	r.config.Store.AppendSafety(effect.State)
+	r.storeState(effect.State)
 	r.mempool.RecordProposal()
 	startedAt := r.environment.GetElapsed()
 	r.runWhenPersisted(effect, func() {

@@ -67,7 +67,7 @@ func (r *Replica) finalizeBlock(id signing.Digest, block *pb.Block) {
 		// After a restart, peers need a certificate that names a stored snapshot.
 		safety := r.core.GetSafetyState()
 		if r.core.GetStatus().IsRecovered {
-			r.config.Store.AppendSafety(safety)
+			r.storeState(safety)
 		}
 		r.snapshots.AddSnapshot(result.Snapshot, safety.GetCertificates().GetHighestCertificate().GetHeader().GetCheckpoint())
 	}

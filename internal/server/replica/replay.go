@@ -28,7 +28,7 @@ func (r *Replica) replayBlocks(recovered *storage.Recovered) {
 				r.config.Logger.Error("a stored block is unreadable and must be fetched from peers", "error", err)
 			}
 		}
-		r.executor.PrefetchBlocks(blocks)
+		r.executor.PrefetchStoredBlocks(blocks, recovered.Safety)
 		r.core.Restore(blocks, recovered.Safety)
 		r.applyEffects()
 		for _, block := range blocks {
@@ -45,6 +45,12 @@ func (r *Replica) replayBlocks(recovered *storage.Recovered) {
 		r.holdCertificate(stored)
 	}
 	r.holdState(recovered.Safety)
+}
+
+// storeState buffers state for the data directory, with what the next replay need not verify again.
+func (r *Replica) storeState(state *pb.SafetyState) {
+	state.FirstVerifiedHeight, state.EndVerifiedHeight = r.executor.GetVerifiedHeights()
+	r.config.Store.AppendSafety(state)
 }
 
 // detachedBlock is a stored block whose parent the replay has lacked.

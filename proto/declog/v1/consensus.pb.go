@@ -1210,8 +1210,12 @@ type SafetyState struct {
 	// Checkpoints that the replica held before a start, and that its log has not reached again. While there is one,
 	// certificates may be those of another history.
 	TrustedCheckpoints []*Checkpoint `protobuf:"bytes,7,rep,name=trusted_checkpoints,json=trustedCheckpoints,proto3" json:"trusted_checkpoints,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Only in the data directory: the half-open range of the latest finalized blocks in which the validator has found
+	// every ballot's signature valid.
+	FirstVerifiedHeight uint64 `protobuf:"varint,8,opt,name=first_verified_height,json=firstVerifiedHeight,proto3" json:"first_verified_height,omitempty"`
+	EndVerifiedHeight   uint64 `protobuf:"varint,9,opt,name=end_verified_height,json=endVerifiedHeight,proto3" json:"end_verified_height,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SafetyState) Reset() {
@@ -1277,6 +1281,20 @@ func (x *SafetyState) GetTrustedCheckpoints() []*Checkpoint {
 		return x.TrustedCheckpoints
 	}
 	return nil
+}
+
+func (x *SafetyState) GetFirstVerifiedHeight() uint64 {
+	if x != nil {
+		return x.FirstVerifiedHeight
+	}
+	return 0
+}
+
+func (x *SafetyState) GetEndVerifiedHeight() uint64 {
+	if x != nil {
+		return x.EndVerifiedHeight
+	}
+	return 0
 }
 
 var File_declog_v1_consensus_proto protoreflect.FileDescriptor
@@ -1368,14 +1386,16 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\tvalidator\x18\x03 \x01(\tR\tvalidator\x12\x1d\n" +
 	"\n" +
 	"slot_bytes\x18\x04 \x01(\x04R\tslotBytes\x12,\n" +
-	"\x05state\x18\x05 \x01(\v2\x16.declog.v1.SafetyStateR\x05state\"\xb2\x02\n" +
+	"\x05state\x18\x05 \x01(\v2\x16.declog.v1.SafetyStateR\x05state\"\x96\x03\n" +
 	"\vSafetyState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12=\n" +
 	"\fcertificates\x18\x02 \x01(\v2\x19.declog.v1.CertificateSetR\fcertificates\x127\n" +
 	"\n" +
 	"voted_view\x18\x03 \x01(\v2\x18.declog.v1.ConsensusViewR\tvotedView\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12F\n" +
-	"\x13trusted_checkpoints\x18\a \x03(\v2\x15.declog.v1.CheckpointR\x12trustedCheckpointsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aR\x0funcounted_drawsR\x16pending_payload_digestB\x9e\x01\n" +
+	"\x13trusted_checkpoints\x18\a \x03(\v2\x15.declog.v1.CheckpointR\x12trustedCheckpoints\x122\n" +
+	"\x15first_verified_height\x18\b \x01(\x04R\x13firstVerifiedHeight\x12.\n" +
+	"\x13end_verified_height\x18\t \x01(\x04R\x11endVerifiedHeightJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aR\x0funcounted_drawsR\x16pending_payload_digestB\x9e\x01\n" +
 	"\rcom.declog.v1B\x0eConsensusProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
