@@ -2,6 +2,7 @@ package mutation
 
 func init() {
 	const chainTest = "TestChainsLinkConcurrentAnswersOnlyToThePinnedHistory"
+	const waitingAnswerTest = "TestOneMoveOfThePinServesTheWaitingAnswersOfItsHistory"
 	mutants = append(mutants,
 		mutant{
 			"a consistency chain contains the pin",
@@ -14,13 +15,13 @@ func init() {
 			"a consistency chain ends at its checkpoint",
 			[]patch{{"client/pinchain.go", " || !endsWith(prefixes, checkpoint)", ""}},
 			"./client",
-			chainTest,
+			waitingAnswerTest,
 			"chain of other log",
 		},
 		mutant{
 			"the chain of a waiting answer contains the answer that it links",
 			[]patch{{"client/pinchain.go", "findPrefix(prefixes, required) < 0", "required == nil"}},
-			"./client", "TestOneMoveOfThePinServesTheWaitingAnswersOfItsHistory", "fork after the pin",
+			"./client", waitingAnswerTest, "fork after the pin",
 		},
 		mutant{
 			"a checkpoint below the pin of its request needs a proof",
