@@ -144,6 +144,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [A cheap client](decisions/cheap-client.md)
 - [A client can submit to any member](decisions/fallback-endpoints.md)
 - [The peak as scenarios of `bench`, and what readers and gates cost](decisions/peak-scenarios.md)
+- [Readers, gates and a busy client at the peak](decisions/readers-at-the-peak.md)
 - [The versions of clients](decisions/client-versions.md)
 
 ### Storage and history
