@@ -60,7 +60,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [L25](l25-restart-on-saturated-cpus.md) | Open | after a kill of all validators on saturated CPUs, commits resume late |
 | [L26](l26-uncounted-draw.md) | Closed | liars together with lost disks could give an uncounted draw |
 | [L27](l27-history-exceeds-limit.md) | Closed | the history of writes exceeded its limit |
-| [L30](l30-dropped-proposal-uses-attempt.md) | Open | a proposal that an epoch change drops uses an attempt (open) |
+| [L30](l30-dropped-proposal-uses-attempt.md) | Closed | a proposal that an epoch change dropped used an attempt |
 | [L31](l31-receipt-does-not-prove-waiver.md) | Closed | a receipt did not prove its waiver |
 | [L33](l33-slow-link-test.md) | Closed | the test of slow links accepted needless leader changes |
 | [L34](l34-mutant-pattern.md) | Closed | a mutant accepts either of two failures |
@@ -247,7 +247,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-135](v5-135-short-lines-and-octal-dumps.md) | Closed | the secret scan missed short lines of base64 and octal dumps |
 | [V5-136](v5-136-export-gap-and-unwritten-output.md) | Closed | a resumed export left a gap, and `audit` ignored a full output |
 | [V5-137](v5-137-late-handover.md) | Open | a replacement's handover was late in `declog chaos` with 64 validators |
-| [V5-431](v5-431-withheld-shards-keep-history-incomplete.md) | Open | withheld shards keep `history_complete` false under load |
+| [V5-431](v5-431-withheld-shards-keep-history-incomplete.md) | Closed | withheld shards kept `history_complete` false under load |
 | [V5-138](v5-138-approval-beside-revocation.md) | Closed | an approval passed after the revocation of its attestor in the same block |
 | [V5-139](v5-139-mcp-ignores-idempotency-header.md) | Closed | MCP calls ignored the header `Idempotency-Key` |
 | [V5-140](v5-140-map-iteration-changes-call-id.md) | Closed | A mapping that iterated over an object gave each retry another call ID |
@@ -528,7 +528,7 @@ Their IDs begin with `V4-`. Those that this table omits are open, and the [known
 | V4-25 | Fixed | The scrub compares each object with a local digest, and proves one that has none ([decision](../decisions/shard-adoption.md)) | `TestScrubFindsAForgedObjectAfterTheLossOfDataDirectories` |
 | V4-32 | Refusal | Watermarks are signed. The first fix let peers overrule a true one, which a second model turned into a fork in the simulator. An unsigned one now binds each validator that may have written it ([decision](../decisions/shard-adoption.md)) | `TestUnsignedWatermarkBindsEachValidatorThatMayHaveWrittenIt` |
 | V4-19 | Fixed | The search always ends with a citation or a refusal ([decision](../decisions/agents-only-judge.md)) | `TestObligationWithoutAttestorsIsAlwaysDecided` |
-| V4-30 | Fixed | An epoch decides all proposals from before its change ([decision](../decisions/epoch-changes.md)) | `TestProposalsAroundAChangeAreDecidedWithoutTheirClients` |
+| V4-30 | Fixed | An epoch decides all proposals from before its change ([decision](../decisions/epoch-changes.md)) | `TestProposalsAroundAChangeAreDecidedByTheirFirstJudges` |
 | V4-10 | Fixed | By default, an agent gets no call before its attempt is irrevocable ([decision](../decisions/verdict-release.md)) | `TestOrphanedAttemptReachesNoJudgeWithDependentCalls` |
 | V4-12 | Refusal | The gate denies every authorization from before version 4 ([decision](../decisions/facts-that-validation-missed.md)) | `TestInheritedAuthorizationNeverPassesTheGate` |
 | V4-16 | Refusal | An attested wrapper refuses the change ([decision](../decisions/facts-that-validation-missed.md)) | `TestWrappedRecordSupersedesAVerifiedBackup` |

@@ -17,3 +17,5 @@ So each of five liars costs at least `4.5 D`. The term of the heal and its chang
 **Options, by calculation only.** Without the long term, the worst case would hold up to 150 ms, and with six quorum delays for a checkpoint instead of eight, up to 185 ms.
 Both margins cover what a probe does not measure, the transfer and execution of blocks. Their absence caused [P18](consensus.md#p18-slow-rounds-start-no-term) and the leader changes of V4-47, so neither was removed.
 A larger gain needs leaders that liars cannot occupy in a row, such as a random order from a threshold signature. That bounds only the expected time.
+
+**Retest with version 6.** Unchanged: with a round trip of 600 ms, the test has no commit within 10 s. The timers and the three rounds of a new leader are those of release 0.5.

@@ -25,3 +25,5 @@ The second stopped at its first checked vote, and so checked only one on seed 0.
 
 **A failed attempt at the remainder.** The interval between early seals was lowered from 2 s to 0.5 s, and then to 0. The window that holds 3 s of writes filled in both cases, so that interval is not the only cause.
 The other delays before an eviction were not measured. The change would also need a rule of protocol version 5, and was not kept.
+
+**Retest with version 6.** Unchanged: the window of 2 MiB that holds 3 s of writes still fills.

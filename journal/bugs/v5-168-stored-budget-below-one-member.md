@@ -11,3 +11,5 @@ Found by a model that tested the fix of L24, which caused it.
 **Test.** `TestStoredBudgetBelowOneMemberIsAProblem` and `TestRejectionShareBelowOneMemberNeedsFOfZero`.
 
 **Cost.** Until operators take that step, one stopped member stops commits, and a quarantine needs the larger share too. The first attempt only warned.
+
+**Retest with version 6.** Unchanged: `TestStoredBudgetBelowOneMemberCommitsWithoutOneValidator` still fails as expected. The commit rule causes it, and the new data plane has kept that rule.

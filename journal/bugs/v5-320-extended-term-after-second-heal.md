@@ -15,3 +15,5 @@ A follower sees the same messages in a second run, in which that validator is ho
 
 A design that does avoid both tests the real votes. Each follower would relay the proposal, with the leader's signature, to those that lack it, and their signed votes to the leader. Liars could then neither fake a vote nor starve a voter.
 It was not built: proposals carry no signature today, and each round would take `N²` messages for as long as the quorum is slow.
+
+**Retest with version 6.** Unchanged, with 12.8 s.

@@ -7,3 +7,5 @@ Found by a model that restored [the test of slow links](l33-slow-link-test.md). 
 **Cause.** The quorum delay is measured with small probes, so it omits the transfer of a block. The stored timeout of 4 s covered that, but [is now limited](../decisions/quorum-delay.md#stored-long-timeouts-p24) so that faulty leaders stay within 10 s.
 
 **Not attempted.** Probes of a block's size would measure it. They change the timing of every run, and add load to links that are already full.
+
+**Retest after the rest of version 6.** The test's seed has 9 changes instead of the one of the killed leader, and all proposals commit. Links of 30 KB/s have no needless change.

@@ -24,6 +24,8 @@ The model that fixed [P1](p1-vote-precedes-its-rationale.md) found it by giving 
 
 That miss keeps the issue open. Without texts, release 0.5 had 100% with the seeds 2, 4 and 5, and a p50 of 1.1 to 1.4 s instead of 1.3 to 1.6 s. A batch still costs one round, and every round here waits for a pausing validator.
 
+A later retest, with seeds 0 to 11, gave 100% with nine of them, 99.5% with seed 2 and 99.8% with seed 8. **Seed 6 has 94%**, with a p99 of 3.6 s and no change of the term. The first six seeds alone would have closed the issue wrongly.
+
 ## Failed attempts and other options
 
 | Option | Result |

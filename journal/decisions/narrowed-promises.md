@@ -15,7 +15,7 @@ That was by reading, except for X23. Each verdict is one of four:
 | X3 | No second draw assumes few lost disks; other clients can use up attempts | Restored ([L26](../bugs/l26-uncounted-draw.md)); the rest is necessary | Verdicts wait for finality. Attempts per client would multiply the draws by the number of keys |
 | X4 | Judges can see uncounted attempts, and calls can be repeated | Trade | Early calls need `independent_calls` or a simulated judge, and no verdict leaves before its attempt counts. A call whose result was lost must be repeated, or its vote omitted |
 | X5 | The simulator and `chaos` check only the five promises | Trade | A corrected description. They never checked the whole page |
-| X6 | A proposal can be dropped in an epoch change, and uses an attempt | Open: [L30](../bugs/l30-dropped-proposal-uses-attempt.md) | `STORED` still promises a decision. The lost attempt is new, and carrying proposals into the next epoch would avoid it |
+| X6 | A proposal can be dropped in an epoch change, and uses an attempt | Closed in release 0.6: [L30](../bugs/l30-dropped-proposal-uses-attempt.md) | `STORED` still promises a decision. The lost attempt is new, and carrying proposals into the next epoch would avoid it |
 | X7 | No automatic waiver in a lineage's outage | Necessary | A partition or crashing evidence [could remove a veto](signed-waivers.md) |
 | X8 | Escalation waits for responsive members, and for two call timeouts | Trade; necessary | The wait lets a lineage's remaining votes enter the entry. One timeout [may be a lost request](provider-failures.md), which would escalate a valid proposal |
 | X9 | A restore needs `t+1` distinct shards, not any `t+1` stores | Trade | Coding all history again before each change of size would keep it, in [28 days at the peak](stable-shards.md). Any `t` losses are still tolerated |
