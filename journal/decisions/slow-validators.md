@@ -56,7 +56,21 @@ All on one machine, with processes. The times run from the fault to the first `s
 
 With 28 validators on 2 CPUs, decisions took 1 to 2 s, fsyncs 30 to 70 ms and round trips 20 to 40 ms. No healthy validator was named, and a paused leader was. A leader that delayed its blocks by 560 ms was replaced but not named, because six rounds took longer than that.
 
-The tracker's own work is 13 µs per validator and second in `BenchmarkSecondOfTracker`. Entries, ballots and blocks are unchanged.
+Twelve validators with lineage medians of 0.6 to 5 s, of which three lineages got 80 ms of network delay, named nobody in 80 s.
+
+## Cost
+
+Entries, ballots and blocks are unchanged. The tracker's own work is 13 µs per validator and second in `BenchmarkSecondOfTracker`.
+In a profile of one of 4 validators at 138 decisions/s, the tracker, the timelines and the probes had at most 0.04 of 8.26 s, without the transport's part of the 10 messages a second.
+
+A comparison of whole runs resolved nothing, because the machine was oversubscribed. Alternately, with 16 validators at 600/s:
+
+| | CPU-ms per decision | KB sent | Decisions/s |
+|---|---|---|---|
+| Before | 23.7, 11.4, 19.1 | 205, 200, 198 | 238, 491, 255 |
+| After | 14.9, 10.6, 19.3 | 199, 196, 196 | 371, 586, 237 |
+
+With 8 validators at 300/s, the first two pairs had 16.4 and 23.3 CPU-ms before, and 20.7 and 18.5 after.
 
 ## Not built
 
