@@ -49,7 +49,7 @@ type Config struct {
 	ConfirmShardKept func(attemptID, root signing.Digest, done func(isKept bool))
 	// RepairShard receives each entry that was decided without a local shard. isMissed is the result of hasMissedPush.
 	RepairShard func(index uint64, isMissed bool)
-	Judge        JudgeFunc
+	Judge       JudgeFunc
 	// GetJudgeConcurrency returns the limit on the calls of Judge in progress, or 0.
 	GetJudgeConcurrency func() int
 	// HasDependentJudgeCalls reports that one call of Judge can delay another, so that none may start before the ledger has counted it.
