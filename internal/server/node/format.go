@@ -23,7 +23,11 @@ func loadStoppedNode(config Config) (*node, error) {
 	n := &node{config: config, fileSystem: vfs.Default, logger: slog.New(slog.DiscardHandler)}
 	var err error
 	if n.log, err = loadEpochs(config, n.fileSystem, n.logger); err == nil {
+		err = n.log.CheckValidatorVersion()
+	}
+	if err == nil {
 		n.record, err = n.selectKey()
+		n.latency = newLatencyMeter(n.log, n.self) // The store reports its syncs to it.
 	}
 	return n, err
 }
