@@ -173,6 +173,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Keys in ssh-agent and Vault](decisions/external-signers.md)
 - [Membership changes](decisions/membership.md)
 - [Admission stays open while an epoch ends](decisions/epoch-changes.md)
+- [Calls outlast an epoch, and a dropped proposal keeps its attempts](decisions/calls-across-epochs.md)
 - [The escalation queue](decisions/escalation-queue.md)
 - [Deployment, shutdown, monitoring and the web page](decisions/operations.md)
 - [Status and other commands with silent validators](decisions/status.md)

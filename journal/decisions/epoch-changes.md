@@ -1,5 +1,7 @@
 # Admission stays open while an epoch ends
 
+Release 0.6 [replaces](calls-across-epochs.md) the resubmission and the counted attempt that this page describes.
+
 **Problem (P24).** A membership or parameter change closed admission until the pending proposals were decided. The next commit then took another judge time.
 
 **Decision.** The epoch waits for the proposals that were admitted before the change was ordered, as in release 0.3, but admission stays open meanwhile. The later proposals are provisional: none is reported as `STORED`.
