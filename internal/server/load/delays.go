@@ -1,6 +1,9 @@
 package load
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// The target of a permit's duration is at least minTargetDelay, or minStorageTargetDelay beside slow judges, and
@@ -29,8 +32,10 @@ const (
 type delayEstimator struct {
 	// recent is the mean duration of the latest permits, and usual that of permits which had no need to wait.
 	recent, usual time.Duration
-	// base is the part of recent that no queue explains. It is 0 until the first permit has ended.
+	// base is the part of recent that no queue explains. It is 0 until this or other ingresses have measured one.
 	base time.Duration
+	// isMeasured means that an own permit has ended.
+	isMeasured bool
 	// minTarget follows the distance and the judges.
 	minTarget time.Duration
 	// These cover the permits that have ended since the last update.
@@ -42,8 +47,9 @@ type delayEstimator struct {
 
 func (d *delayEstimator) recordPermit(delay time.Duration, cost int) {
 	d.sum, d.endedCost = d.sum+delay*time.Duration(cost), d.endedCost+cost
-	if d.base == 0 {
-		d.base = min(delay, maxBaseDelay)
+	if !d.isMeasured { // The other ingresses' delay may be that of their first connections.
+		d.base = min(delay, cmp.Or(d.base, maxBaseDelay))
+		d.usual, d.isMeasured = min(d.usual, delay), true
 	}
 }
 

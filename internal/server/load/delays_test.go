@@ -1,0 +1,20 @@
+package load
+
+import (
+	"testing"
+	"time"
+)
+
+func TestFirstOwnPermitCorrectsOnlyALongerDelayOfTheOtherIngresses(t *testing.T) {
+	t.Parallel()
+	const clusterDelay = 240 * time.Millisecond
+	for delay, expected := range map[time.Duration]time.Duration{
+		clusterDelay / 2: clusterDelay / 2, 2 * clusterDelay: clusterDelay,
+	} {
+		var delays delayEstimator
+		delays.update(windowSample{interval: tick, clusterDelay: clusterDelay}, true, false)
+		if delays.recordPermit(delay, 1); delays.base != expected || delays.usual != expected {
+			t.Errorf("after a permit of %v, base is %v and usual %v, expected %v", delay, delays.base, delays.usual, expected)
+		}
+	}
+}
