@@ -89,7 +89,8 @@ func TestSecretIsReportedAndNotSentDuringAnOverload(t *testing.T) {
 			cluster.isOpen.Store(endsEarly)
 			_, err := c.Submit(newContext(t, time.Minute), request)
 			if !errors.Is(err, ErrSecret) || time.Since(startedAt) > maxAdmissionWait+loggedEntryTimeout {
-				t.Errorf("endsEarly=%t: the error is %v after %v, expected %v", endsEarly, err, time.Since(startedAt), ErrSecret)
+				t.Errorf("endsEarly=%t: the error is %v after %v, expected %v",
+					endsEarly, err, time.Since(startedAt), ErrSecret)
 			}
 			if c.pool.unstoredCount != 0 {
 				t.Errorf("endsEarly=%t: unstoredCount is %d, expected 0", endsEarly, c.pool.unstoredCount)

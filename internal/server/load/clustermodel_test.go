@@ -109,7 +109,8 @@ func (m *clusterModel) submit(team, client string, ingress int, evaluationBytes 
 	}
 	refuse := func() {
 		result := m.getResult(team)
-		result.refusedCount, result.refusalDelays = result.refusedCount+1, append(result.refusalDelays, m.now-submittedAt)
+		result.refusedCount++
+		result.refusalDelays = append(result.refusalDelays, m.now-submittedAt)
 	}
 	store := func() {
 		m.changes, m.stored = append(m.changes, PendingChange{Client: client, Count: 1}), append(m.stored, client)
@@ -134,7 +135,8 @@ func (m *clusterModel) submit(team, client string, ingress int, evaluationBytes 
 			}
 			m.getResult(team).maxWait = max(m.getResult(team).maxWait, m.now-submittedAt)
 			m.runAfter(0, func() { permit.FinishPreparation(evaluationBytes) })
-			m.runAfter(min(m.baseDelay/4, maxOrderingDelay+3*m.roundTrip), func() { m.ordered = append(m.ordered, ingress) })
+			orderingDelay := min(m.baseDelay/4, maxOrderingDelay+3*m.roundTrip)
+			m.runAfter(orderingDelay, func() { m.ordered = append(m.ordered, ingress) })
 			m.runAfter(m.baseDelay/2, store)
 		})
 	}

@@ -111,7 +111,7 @@ func (d *delayEstimator) update(sample windowSample, isUsual, isSmallest bool) {
 	if d.slowTime += sample.interval; !isSmallest || d.recent <= d.getTarget(classRegular) {
 		d.slowTime = 0
 	} else if d.slowTime > max(3*d.recent, time.Second) && (!sample.isStrict || d.slowTime > strictLearningTime) {
-		d.base = max(d.base, d.recent*7/8)
+		d.base = max(d.base, d.recent*4/5)
 	}
 	if d.strictSlowTime += sample.interval; !sample.isStrict || !isSmallest ||
 		d.recent <= d.getTarget(classBelowPriority) {

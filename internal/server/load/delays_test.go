@@ -14,7 +14,8 @@ func TestFirstOwnPermitCorrectsOnlyALongerDelayOfTheOtherIngresses(t *testing.T)
 		var delays delayEstimator
 		delays.update(windowSample{interval: tick, clusterDelay: clusterDelay}, true, false)
 		if delays.recordPermit(delay, 1); delays.base != expected || delays.usual != expected {
-			t.Errorf("after a permit of %v, base is %v and usual %v, expected %v", delay, delays.base, delays.usual, expected)
+			t.Errorf("after a permit of %v, base is %v and usual %v, expected %v",
+				delay, delays.base, delays.usual, expected)
 		}
 	}
 }

@@ -135,7 +135,7 @@ func (c *Controller) expireSurplus(now time.Duration) {
 	if c.recoveryTime > 0 || !c.window.isLimiting() || !delays.showsQueue() {
 		return
 	}
-	maxCount := max(c.window.computeSize(classRegular, now), c.load) * int(maxSurplusWaitTime) / int(delays.recent)
+	maxCount := c.window.computeSize(classRegular, now) * int(maxSurplusWaitTime) / int(delays.recent)
 	maxCount = max(maxCount, 2*minWaitingCount)
 	ordered := slices.DeleteFunc(slices.Clone(c.waiting), func(permit *Permit) bool { return permit.largeBytes > 0 })
 	if len(ordered) <= maxCount {
@@ -220,9 +220,9 @@ func (c candidate) selectBetter(other candidate) candidate {
 	return c
 }
 
-// computeWorstStartingRank returns the rank that a permit of class must precede to start. A full window still starts the
-// regular ones that are far ahead of the others that wait or are refused, so that they do not wait at all. That ends
-// as the window is exceeded.
+// computeWorstStartingRank returns the rank that a permit of class must precede to start. A full window still starts
+// the regular ones that are far ahead of the others that wait or are refused, so that they do not wait at all. That
+// ends as the window is exceeded.
 func (c *Controller) computeWorstStartingRank(class permitClass) rank {
 	size := c.window.computeSize(class, c.config.GetElapsed())
 	excess := c.load - size

@@ -3,14 +3,13 @@ package load
 import "time"
 
 const (
-	// The active ingresses share clusterBurstPerCore permits for each core of one validator, but each gets
-	// minBurstPerCore.
-	clusterBurstPerCore, minBurstPerCore, minBurstIngressCount = 80, 12, 4
+	// burstPerCore is the burst of one ingress for each of its cores.
+	burstPerCore = 12
 	// The rounds themselves take roundCoreCount cores, which do not count toward the limits of classSurge.
 	roundCoreCount = 0.6
 	// priorityDivisor reduces the limits of classBelowPriority.
 	priorityDivisor = 4
-	// Each burstRoundTrip between the validators adds as many, up to the multiple maxDistanceFactor. It is about one
+	// Each burstRoundTrip between the validators adds another burst, up to the multiple maxDistanceFactor. It is about one
 	// round within a region, so an idle cluster admits the same rate at any distance.
 	burstRoundTrip, maxDistanceFactor = 10 * time.Millisecond, 16
 	// See updateLimits.
@@ -64,7 +63,7 @@ type windowSample struct {
 // shrinks by the ratio of the target to the actual delay, once per delay, and never faster than its effect shows.
 // It also admits a burst, unless it has been full lately.
 //
-// Invariant: the other ingresses influence only the burst and the smallest size, so no liar lowers a rate that lasts.
+// Invariant: the other ingresses influence only the smallest size, so no liar lowers a rate that lasts.
 type window struct {
 	validatorCount, coreCount int
 	delays                    delayEstimator
@@ -131,7 +130,8 @@ func (w *window) update(sample windowSample) {
 	if sample.isStrict {
 		class = classBelowPriority
 	}
-	isSmallest := w.isLimiting() && w.computeSize(class, sample.now) <= w.minSizes[class]+1
+	isSmallest := w.isLimiting() && w.computeSize(class, sample.now) <= w.minSizes[class]+1 &&
+		sample.load <= 2*w.minSizes[classRegular]
 	w.delays.update(sample, !w.isLimiting() && !sample.IsClusterOverloaded, isSmallest)
 
 	w.limitingTime, w.recoveryTime = w.limitingTime-sample.interval, w.recoveryTime-sample.interval
@@ -167,10 +167,7 @@ func (w *window) updateLimits() {
 	w.minSizes[classSurge] = computeMinSize(coreCount - roundCoreCount)
 	w.minSizes[classBelowPriority] = max(w.minSizes[classRegular]/priorityDivisor, 1)
 
-	// A flood can make more ingresses active before any block shows that.
-	ingressCount = max(len(w.attemptTimes), min(w.validatorCount, minBurstIngressCount), 1)
-	burstPerCore := float64(max(clusterBurstPerCore/ingressCount, minBurstPerCore))
 	w.burstSizes[classRegular] = int(w.distanceFactor * burstPerCore * coreCount)
-	w.burstSizes[classSurge] = int(w.distanceFactor * minBurstPerCore * (coreCount - roundCoreCount))
+	w.burstSizes[classSurge] = int(w.distanceFactor * burstPerCore * (coreCount - roundCoreCount))
 	w.burstSizes[classBelowPriority] = w.burstSizes[classSurge] / priorityDivisor
 }
