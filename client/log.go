@@ -101,8 +101,8 @@ func (c *Client) FollowLog(ctx context.Context, firstIndex uint64) iter.Seq2[*ve
 	}
 }
 
-// computeFollowerPageCount returns the entries that a follower reads in slowPageTime, if it reads entryCount in duration.
-// So one page covers the growth of a busy log, and pages stay small on a slow link.
+// computeFollowerPageCount returns the entries that a follower reads in slowPageTime, if it reads entryCount in
+// duration. So one page covers the growth of a busy log, and pages stay small on a slow link.
 func computeFollowerPageCount(entryCount uint64, duration time.Duration) uint64 {
 	count := float64(entryCount) * float64(slowPageTime) / float64(max(duration, 1))
 	return uint64(min(max(count, headPageCount), maxFollowerPageCount))

@@ -112,7 +112,8 @@ func (p *pool) linkCheckpoint(checkpoint *pb.Checkpoint, chain *pb.ConsistencyCh
 		return findPrefix(known.ascending, checkpoint) >= 0
 	}
 	largest := known.largestWaiting.Swap(nil)
-	return largest != nil && largest != own && p.movePin(pinned, largest, checkpoint) || p.movePin(pinned, own, checkpoint)
+	return largest != nil && largest != own && p.movePin(pinned, largest, checkpoint) ||
+		p.movePin(pinned, own, checkpoint)
 }
 
 // movePin replaces pinned by next, if the chain of next passes through pinned and required. The caller holds the mutex

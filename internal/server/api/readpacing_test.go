@@ -37,14 +37,15 @@ func TestHeavyReaderDelaysOnlyItsOwnReads(t *testing.T) {
 	t.Parallel()
 	for _, responseBytes := range []int{0, maxRangeBytes} {
 		synctest.Test(t, func(t *testing.T) {
-			const expectedDuration = 3 * time.Second
+			// The responses in progress are not yet charged. Those of all goroutines stay within the tolerance.
+			const expectedDuration, readsPerGoroutine = 3 * time.Second, 16
 			send, read := newPacedHandler(responseBytes), connect.NewRequest(&pb.ReadLogRequest{})
 			totalBytes := int((readquota.BurstTime + expectedDuration).Seconds()) * pacedBytesPerSecond
 			var reads sync.WaitGroup
 			startedAt := time.Now()
-			for range totalBytes / (readRequestBytes + responseBytes) / 8 {
+			for range totalBytes / (readRequestBytes + responseBytes) / readsPerGoroutine {
 				reads.Go(func() {
-					for range 8 {
+					for range readsPerGoroutine {
 						require.Value(send(t.Context(), "heavy", read))
 					}
 				})
