@@ -87,6 +87,21 @@ The preparation of a bundle grew the handler's stack to 32 KiB, and the runtime 
 We had expected much more from this, because such calls were the largest part of the heap with few validators. Among 64, six sampled validators had 0 to 474 of them, which is at most 16 MB of 2 GB.
 So we did not build a call that ends at the storage and a second one that waits for many proposals.
 
+## On 64 VMs
+
+One run of 100 s at commit f425ffe4 had four reading generators, all of these changes but the stack's, and other changes of the validators' memory and admission. Those shortened the rounds, so no gain is that of one change.
+The earlier run took 5 minutes. The new figures for proposals leave out the first 30 s.
+
+| | Before | After |
+|---|---|---|
+| Valid proposals that committed; of the busiest client | 99.1%; 95.9% | 99.96%; 99.96% |
+| p99 beyond the judges' time; of the busiest client | 17 s; the timeout | 1.8 s; 1.7 s |
+| p99 of the reads, and of the followers' lag | 43 s; 137 s | 0.25 s; 1.9 s |
+| A reading generator's CPU-µs per followed entry, with all its other work | 27 and 38 | 21 to 24 |
+| Its connections for each client, from the heap profile of a run of 130 s and of this one | About 27 | About 3 |
+
+All readers together then took 8.2 cores.
+
 ## What did not pay
 
 | Option | Result |
@@ -102,7 +117,7 @@ So we did not build a call that ends at the storage and a second one that waits 
 ## The busy client's ingresses
 
 A client already moves to the next ingress after [six unstored submissions](cheap-client.md#six-instead-of-16-submissions-per-ingress). At the peak the busiest ingress admitted 95 proposals per second, while that client alone sent 400.
-`--split-busy-clients` divides the client's own CPU time among machines. At 3 ms for each proposal, one machine of 8 virtual CPUs cannot send the 2,150 per second of an overload.
+`--split-busy-clients` divides the client's own CPU time among machines. Without it, a run at 4,000/s left no proposal undecided, and the busiest client's generator had a p99 of 791 ms, like the others. At 3 ms for each proposal, one machine of 8 virtual CPUs cannot send the 2,150 per second of an overload.
 
 ## The client's CPU time
 
