@@ -18,6 +18,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Commit rule, calibration and verification](decisions/commit-rule.md)
 - [One table of rules by version](decisions/rules-by-version.md)
 - [Freezing the ledger of versions 2 to 5](decisions/frozen-ledger.md)
+- [Rolling upgrades, with rollback](decisions/rolling-upgrades.md)
 - [Protocol version 3](decisions/protocol-version-3.md)
 - [Upgrading a version 1 log](decisions/upgrade.md)
 - [Lessons from fixing the bugs of release 0.4](decisions/fixing-release-0.4.md)
