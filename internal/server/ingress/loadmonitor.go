@@ -32,6 +32,7 @@ type loadMonitor struct {
 	controller *load.Controller
 	credits    *load.Credits
 	votes      load.VoteWindow
+	decisions  load.DecisionTimer
 	backlog    load.EvidenceBacklog
 	steering   *load.Steering
 	hint       atomic.Pointer[pb.IngressHint]
@@ -95,7 +96,7 @@ func (m *loadMonitor) handleFinalized(batch *ledger.Batch, result *ledger.Result
 	}
 	ingresses := make([]int, 0, len(batch.Attempts))
 	for _, attempt := range batch.Attempts {
-		if attempt.Ingress >= len(m.config.Log.Validators) {
+		if attempt.Ingress == ledger.UnknownIngress || attempt.Ingress >= len(m.config.Log.Validators) {
 			continue
 		}
 		ingresses = append(ingresses, attempt.Ingress)
@@ -103,6 +104,7 @@ func (m *loadMonitor) handleFinalized(batch *ledger.Batch, result *ledger.Result
 			m.largeAttemptTimes[attempt.Ingress] = now
 		}
 	}
+	m.decisions.RecordBlock(result.Checkpoint.GetHeight(), now)
 	m.controller.RecordAttempts(ingresses, m.recordProposals(result, now))
 }
 
@@ -138,6 +140,7 @@ func (m *loadMonitor) recordProposals(result *ledger.Result, now time.Duration) 
 		m.decisionPause = 0
 		if decision.GetOutcome() != pb.Outcome_OUTCOME_ESCALATED { // An escalation may have waited for a timeout.
 			m.sample.VoteDelays = append(m.sample.VoteDelays, voteDelay)
+			m.decisions.RecordDecision(decision.GetFirstHeight())
 		}
 	}
 	m.controller.RecordBlock(m.pending.takeChanges(), decidedClients)
@@ -240,7 +243,7 @@ func (m *loadMonitor) buildConditions(sample load.Sample) load.Conditions {
 		},
 		RoundTrip: m.roundTrip, StallTime: m.config.Finalized.GetStallDuration(), JudgeTime: sample.JudgeTime,
 		StoragePause: m.storagePause, DecisionPause: m.decisionPause,
-		StorageDelay:        m.credits.GetConfirmedStorageDelay(m.config.Log.ByzantineCount),
+		DecisionDelay:       m.decisions.TakeMean(),
 		IsUnavailable:       m.config.CheckReadiness() != nil && m.config.Finalized.GetCheckpoint().GetLogSize() > 0,
 		IsClusterOverloaded: sample.IsClusterOverloaded,
 	}

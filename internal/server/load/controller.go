@@ -68,8 +68,8 @@ type Conditions struct {
 	// These are the times for which the cluster has finalized blocks without storing a proposal, and without deciding
 	// one.
 	StoragePause, DecisionPause time.Duration
-	// StorageDelay is that of the other ingresses, or 0.
-	StorageDelay time.Duration
+	// DecisionDelay is the result of a DecisionTimer.
+	DecisionDelay time.Duration
 	// IsUnavailable means that this validator admits nothing, so its clients may be accumulating a backlog.
 	IsUnavailable       bool
 	IsClusterOverloaded bool
@@ -195,10 +195,10 @@ func (c *Controller) Update(conditions Conditions) Status {
 	sample := windowSample{
 		Conditions: conditions, now: now, interval: interval, hasQueue: hasQueue,
 		hasSlowJudges: c.hasSlowJudges, isStrict: c.hasPriorityGroup && !c.hasSlowJudges,
-		pauseTime: conditions.StoragePause, clusterDelay: conditions.StorageDelay,
+		pauseTime: conditions.StoragePause,
 	}
-	if !c.hasSlowJudges { // The votes take about as many rounds as the storage.
-		sample.pauseTime, sample.clusterDelay = conditions.DecisionPause, 2*conditions.StorageDelay
+	if !c.hasSlowJudges {
+		sample.pauseTime, sample.clusterDelay = conditions.DecisionPause, conditions.DecisionDelay
 	}
 	sample.oldestAge = c.expireStarted(now)
 	sample.load, sample.pauseTime = c.load, min(sample.pauseTime, sample.oldestAge)

@@ -157,14 +157,6 @@ func (r *Credits) GetMedianStorageDelay(faultyCount int) time.Duration {
 	return min(getMedian(delays), limit)
 }
 
-// GetConfirmedStorageDelay returns the median if liars cannot determine it, and otherwise 0.
-func (r *Credits) GetConfirmedStorageDelay(faultyCount int) time.Duration {
-	if delays := r.ListStorageDelays(); len(delays) > 2*faultyCount {
-		return getMedian(delays)
-	}
-	return 0
-}
-
 func getMedian(sortedDelays []time.Duration) time.Duration {
 	if len(sortedDelays) == 0 {
 		return 0

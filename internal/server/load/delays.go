@@ -47,9 +47,9 @@ type delayEstimator struct {
 
 func (d *delayEstimator) recordPermit(delay time.Duration, cost int) {
 	d.sum, d.endedCost = d.sum+delay*time.Duration(cost), d.endedCost+cost
-	if !d.isMeasured { // The other ingresses' delay may be that of their first connections.
-		d.base = min(delay, cmp.Or(d.base, maxBaseDelay))
-		d.usual, d.isMeasured = min(d.usual, delay), true
+	if !d.isMeasured { // The estimate of the others' delay may stem from new connections, or from a catch-up.
+		d.base = min(max(cmp.Or(d.usual, delay), delay/maxUsualFactor), delay, maxBaseDelay)
+		d.usual, d.isMeasured = d.base, true
 	}
 }
 
@@ -95,9 +95,14 @@ func (d *delayEstimator) update(sample windowSample, isUsual, isSmallest bool) {
 		}
 		updateAverage(&d.recent, mean, sample.interval, 200*time.Millisecond)
 		d.sum, d.endedCost = 0, 0
-	case sample.load == 0 && sample.clusterDelay > 0: // A flood must not be the first load that this ingress measures.
-		if d.recent = sample.clusterDelay; d.base == 0 {
-			d.base, d.usual = d.recent, d.recent
+	case sample.load == 0 && sample.clusterDelay > 0 && !sample.IsUnavailable:
+		// A flood must not be the first load that this ingress measures. Only own permits lower a measured base,
+		// because a validator that catches up finalizes blocks faster than the cluster.
+		if d.recent = sample.clusterDelay; d.isMeasured {
+			d.recent = max(d.recent, d.base)
+		} else {
+			d.usual = cmp.Or(d.usual, d.recent)
+			d.base = d.usual
 		}
 	case sample.load == 0:
 		return
