@@ -40,6 +40,7 @@ two dead validators, and six whose lateness was log-normal with a median of 0.5 
 
 The ingress samples one of its own attempts in each block. A validator that has not stored it 250 ms after a quorum is *late*. The first stage needs a reserve without the late ones,
 and the attempt *skips* as many of them as leave that reserve. A skipped validator works off its backlog, and is asked again 500 ms after it is in time. That is backpressure, and holds its lateness near the limit.
+For 3 s more, the first stage needs its reserve without that validator, because its backlog soon returns.
 
 [An earlier trial](stragglers.md#version-6-validators-that-are-often-late) sent stragglers only shards, and failed because the ledger still counted on them and they pulled the bundles. `Attempt.skipped_members` now tells it.
 
@@ -60,9 +61,14 @@ The loop also runs the results of jobs and of agents ahead of further bulk messa
 |---|---|---|---|---|---|
 | 3 | Without the late monitor | 32.1 | 2.7% | 1,557 | 5,387; 10,224 |
 | | A wider first stage only | 34.1 | 1.0% | 989 | 5,056; 9,436 |
-| | **With skipping** | 32.7 | 0.6% | 137 | 5,226; 9,986 |
+| | With skipping | 32.7 | 0.6% | 137 | 5,226; 9,986 |
+| | **Also the further 3 s, and the fix of V6-240** | 33.4 | 0.5% | 129 | 5,076; 9,686 |
 | 7 | Without the late monitor | 33.1 | 4.4% | 1,914 | 5,406; 9,646 |
 | | A wider first stage only | 38.4 | 5.0% | 2,530 | 5,297; 9,326 |
-| | **With skipping** | 35.1 | 0.5% | 490 | 5,277; 9,436 |
+| | With skipping | 35.1 | 0.5% | 490 | 5,277; 9,436 |
+| | **Also the further 3 s, and the fix of V6-240** | 35.5 | 0.2% | 178 | 5,016; 8,875 |
 
 A wider stage alone can make it worse, because it sends the overloaded validators yet more bundles. The first row of each group already has the reserve for absent validators.
+
+On 64 VMs, one run with skipping had a p99 of 1.48 s beyond the judges' time, a median of 0.26 s and 33.8 calls, and 1.4% of the proposals had over 1 s. No loop was over 88% busy.
+That run also had a smaller heap and other hosts, so it does not show the gain of skipping by itself. Its new histograms of widenings and of the starts of calls revealed [V6-240](../bugs/v6-240-vote-latency-under-load.md).

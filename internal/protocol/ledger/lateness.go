@@ -50,12 +50,28 @@ func (s *stage) measuresLatencyOf(validator int) bool {
 	return s.widenedAtMs == 0 || s.panel.Members.Contains(validator)
 }
 
-func (l *Ledger) recordVoteLatency(validator int, admittedAtMs int64) {
-	sumMs, latencyMs := &l.validators[validator].voteLatencySumMs, l.evidenceMs-admittedAtMs
-	if *sumMs == 0 {
-		*sumMs = voteLatencyWindow * latencyMs
+// recordVoteLatencies takes the mean of each validator's consecutive votes in the block. A ballot lists its votes by
+// position, so an average that took them one by one would follow only the quickest ones of a busy validator.
+func (l *Ledger) recordVoteLatencies() {
+	s := &l.statements
+	var totalMs, count int64
+	for index := range s.votes {
+		vote := &s.votes[index]
+		if vote.isTimed {
+			totalMs, count = totalMs+l.evidenceMs-s.columns[vote.columnIndex].admittedAtMs, count+1
+		}
+		if isLast := index == len(s.votes)-1 || s.votes[index+1].validator != vote.validator; isLast && count > 0 {
+			l.validators[vote.validator].recordVoteLatency(totalMs/count, count)
+			totalMs, count = 0, 0
+		}
 	}
-	*sumMs += latencyMs - *sumMs/voteLatencyWindow
+}
+
+func (s *wideningState) recordVoteLatency(meanMs, voteCount int64) {
+	if s.voteLatencySumMs == 0 {
+		s.voteLatencySumMs = voteLatencyWindow * meanMs
+	}
+	s.voteLatencySumMs += min(voteCount, voteLatencyWindow) * (meanMs - s.voteLatencySumMs/voteLatencyWindow)
 }
 
 // getLineageTimeoutMs returns the vote timeout of the slowest working member but f, so that liars cannot raise it.

@@ -127,6 +127,30 @@ func TestSlowLineageIsLateOnlyAfterAMultipleOfItsOwnLatency(t *testing.T) {
 	requireEqual(t, "widened", h.requirePending(h.id).proposal.stageIndex > 0, true)
 }
 
+// V6-240. A ballot lists its votes by position, so the quickest ones come last.
+func TestLatencyOfALineageCoversAllVotesOfItsBallots(t *testing.T) {
+	t.Parallel()
+	const slowLatencyMs, meanLatencyMs = 2_000, 1_000
+	h := newPanelHarness(t)
+	earlierIDs := []signing.Digest{h.id}
+	for index := 1; index < 4*voteLatencyWindow; index++ {
+		if index == 2*voteLatencyWindow {
+			h.runFor(slowLatencyMs)
+		}
+		earlierIDs = append(earlierIDs, h.startVoting(fmt.Sprint("key-", index), fmt.Sprint("network-", index)))
+	}
+	for _, id := range earlierIDs {
+		h.queueVote(everyone, id, newEndorsement(""))
+	}
+	h.executeBlock(0)
+	h.id = h.startVoting("last-key", "last-network")
+	h.queueVote(h.members.Subtract(firstLineage), h.id, newEndorsement(""))
+	h.executeBlock(0)
+	h.requireStage(h.runFor((overdueFactor-1)*meanLatencyMs), 0)
+	h.runFor(overdueFactor * meanLatencyMs)
+	requireEqual(t, "widened", h.requirePending(h.id).proposal.stageIndex > 0, true)
+}
+
 func TestSilentPanelWidensAtTheJudgeTimeout(t *testing.T) {
 	h := newPanelHarness(t)
 	h.requireStage(h.runFor(h.Log.Parameters.GetJudgeTimeoutMs()-1), 0)

@@ -128,11 +128,7 @@ func (l *Ledger) applyStatements() {
 			l.tallyVotes(&votedOn[index])
 		}
 	}
-	for index := range s.votes { // A moving average depends on the order.
-		if vote := &s.votes[index]; vote.isTimed {
-			l.recordVoteLatency(int(vote.validator), s.columns[vote.columnIndex].admittedAtMs)
-		}
-	}
+	l.recordVoteLatencies()
 	clear(s.acknowledged)
 	s.acknowledged = s.acknowledged[:0]
 	s.removeStatements()

@@ -14,6 +14,8 @@ const (
 	maxStorageLagBlocks = 4
 	// It stays late until its samples have been timely for lateRecoveryTime.
 	lateRecoveryTime = 500 * time.Millisecond
+	// A skipped validator recovers, but is likely to be late again within relapseTime after it is asked again.
+	relapseTime = 3 * time.Second
 	// maxWatchedAttempts bounds the attempts that await their sample.
 	maxWatchedAttempts = 64
 )
@@ -24,13 +26,14 @@ const (
 // Invariants:
 //
 //  1. It samples only this ingress's attempts, so no other ingress can make a validator late by withholding a push.
-//  2. If more than one validator in maxLaggingDivisor is late, the cause is load or distance, and late is empty.
+//  2. If more than one validator in maxLaggingDivisor is late, the cause is load or distance, and none counts.
 type lateMonitor struct {
 	// watched is in the order of the blocks.
 	watched []watchedAttempt
 	// recoversAt is, by validator, the time of the first timely sample that ends its lateness.
 	recoversAt [validatorset.MaxValidators]time.Duration
-	late       validatorset.Set
+	// unreliable holds the late validators, and those that have recovered within relapseTime.
+	late, unreliable validatorset.Set
 }
 
 type watchedAttempt struct {
@@ -71,7 +74,7 @@ func (a watchedAttempt) isDue(now time.Duration) bool {
 }
 
 func (m *lateMonitor) recordSample(now time.Duration, validatorCount int, storedBy validatorset.Set) {
-	m.late = validatorset.Set{}
+	m.late, m.unreliable = validatorset.Set{}, validatorset.Set{}
 	for validator := range validatorCount {
 		if !storedBy.Contains(validator) {
 			m.recoversAt[validator] = now + lateRecoveryTime
@@ -79,8 +82,14 @@ func (m *lateMonitor) recordSample(now time.Duration, validatorCount int, stored
 		if now < m.recoversAt[validator] {
 			m.late.Add(validator)
 		}
+		if m.recoversAt[validator] != 0 && now < m.recoversAt[validator]+relapseTime {
+			m.unreliable.Add(validator)
+		}
 	}
 	if m.late.Count()*maxLaggingDivisor > validatorCount {
 		m.late = validatorset.Set{}
+	}
+	if m.unreliable.Count()*maxLaggingDivisor > validatorCount {
+		m.unreliable = m.late
 	}
 }

@@ -79,3 +79,23 @@ func TestLateMembersAreSkippedOnlyAsFarAsTheStageKeepsAReserve(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveredValidatorStaysUnreliableForAWhile(t *testing.T) {
+	t.Parallel()
+	const validatorCount, lateAt = 10, time.Second
+	var monitor lateMonitor
+	all := validatorset.NewRange(validatorCount)
+	for _, step := range []struct {
+		at                  time.Duration
+		lacking, unreliable validatorset.Set
+	}{
+		{lateAt, validatorset.New(3), validatorset.New(3)},
+		{lateAt + relapseTime, validatorset.New(), validatorset.New(3)},
+		{lateAt + lateRecoveryTime + relapseTime, validatorset.New(1, 2), validatorset.New(1, 2)},
+		{lateAt + 2*lateRecoveryTime + relapseTime, validatorset.New(4), validatorset.New(4)}, // Three are too many.
+	} {
+		if monitor.recordSample(step.at, validatorCount, all.Subtract(step.lacking)); monitor.unreliable != step.unreliable {
+			t.Errorf("at %v the unreliable validators are %v, expected %v", step.at, monitor.unreliable, step.unreliable)
+		}
+	}
+}

@@ -121,7 +121,7 @@ func (c *PanelChooser) AssignPanel(attempt *pb.Attempt, keyID signing.Digest) ev
 			forecast.prompt = forecast.timely.Subtract(c.stragglers.stragglers)
 		} else {
 			forecast.late = c.backlogs.late
-			forecast.prompt = healthy.Subtract(forecast.late)
+			forecast.prompt = healthy.Subtract(c.backlogs.unreliable)
 		}
 		timely = timely.Intersect(forecast.prompt)
 		number, isPinned := c.speculative.FindPinnedPanel(keyID)
