@@ -37,3 +37,7 @@ A third run, on less loaded cores, passed all checks with a handover of 47 s.
 **Test.** `TestRebuildDoesNotPauseForTheTimeThatItsJobsWait` measures 17 times the duration without the fix.
 
 **Cost.** In an overload, a rebuild takes the 16th of its cores that the design allots to it, where it took less. The effect on the latency of commits was not measured.
+
+## Retest with version 6
+
+V5-431 is fixed. The command above, at 60/s on three saturated cores, then passed every check in one run. The script with 64 validators needs 32 idle cores and was not run, so the issue stays open.

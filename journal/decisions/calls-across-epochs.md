@@ -28,7 +28,7 @@ Submissions start oldest first, with 32 awaiting storage at a time. That closed 
 | 16 validators, 250/s on saturated cores, likewise | 2,615 retries, gap 2.1 s, p99 13.3 s | 158 retries, gap **3.4 s**, p99 6.1 s |
 | 7 validators, 80/s, slow judges, saturated, one run | 368 undecided, gap 1.6 s | 0 undecided, gap **2.6 s**, with 1.6 s of lag in the generator |
 | 4 validators, 300/s of small bundles, slow judges, one run | Not run | 1,023 calls waited for 0.35 s. 0 undecided, gap 0.75 s |
-| **64 machines, 2,000/s**, instant judges, two changes, one run | Not run | 0 undecided, gap 1.19 s, p99 1.6 s, 84 retries, no refusal for overload |
+| **64 machines, 2,000/s**, instant judges, two changes, one run, before the next section's change | Not run | 0 undecided, gap 1.19 s, p99 1.6 s, 84 retries, no refusal for overload |
 
 Clients still hedge a call that waits: 2,235 times in the last run. Their budgets bound that.
 
