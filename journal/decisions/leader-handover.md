@@ -73,3 +73,16 @@ because they are noisy on a shared machine: a leader that was stopped for 80 of 
 
 **The first version resigned without a cause.** It compared the two medians. Validators on one machine read its stolen time up to half a second apart, so a common rise reached the leader's median first.
 A run on real processes had one unexplained resignation, and `TestLossThatAllHostsShareCausesNoHandover` then reproduced this cause. The leader now takes the lesser of its median and its latest share, and a follower the greater.
+
+## Slow processors
+
+On one set of 64 VMs, a leader that lost only 3% of its time gave rounds of 17.7 ms and a p50 of 182 ms. Another gave 13.9 and 145 ms at the same load, in one run each. Followers without stolen time needed 0.8 to 2.1 ms for the same finalization.
+
+| Measure of speed | Result |
+|---|---|
+| The duration of the validator's own steps | Only argued: it depends on the role, as above |
+| The mean or a quantile of a fixed computation | Only argued: it also shows a busy neighbor on the same core, but a leader is its own busiest neighbor. Under load each would resign in turn |
+| **The least time of a signature check, over 1,500 of them** | Chosen. Six processes on three busy cores measured 49.44 to 49.51 microseconds after 1.5 s |
+
+A slower processor counts as lost time, so the rest of the rule is unchanged. A leader cannot know that it is slow, and therefore polls once.
+The minimum shows only the hardware. If those VMs differed by their neighbors' use of caches and sibling threads, it finds nothing.

@@ -26,6 +26,7 @@ const (
 )
 
 // Handover decides whether a leader resigns because its host loses time, to its neighbors or to a quota of CPU time.
+// A processor that is slower than most counts as the loss of the time that it needs in addition.
 // No follower can tell that from a slow network, and none has a reason to complain while the leader meets its timeouts.
 //
 // A slow leader broadcasts a poll, and each follower repeats it to all. A follower that has it from a quorum reports
@@ -40,6 +41,7 @@ type Handover struct {
 	self int
 	// losses holds this host's shares of the last lossWindow and one earlier, oldest first.
 	losses []lossSample
+	speed  speedComparison
 
 	// heardPollIDs holds each validator's latest poll. The own one is the latest that was started or repeated.
 	heardPollIDs []uint64
@@ -75,6 +77,15 @@ func (h *Handover) RecordLoss(now time.Duration, lostShare float64) {
 	}
 }
 
+// RecordWorkTime takes pb.LostTimeReport.work_time_ns of this host.
+func (h *Handover) RecordWorkTime(workTime time.Duration) { h.speed.ownWorkTime = workTime }
+
+// getOwnShare returns the loss by which this validator judges itself as the leader.
+func (h *Handover) getOwnShare() float64 {
+	share, _ := h.getShareRange()
+	return h.speed.addSlowdown(share, h.speed.ownWorkTime)
+}
+
 // getShareRange returns the latest share and the lower median of the last lossWindow, in ascending order.
 // Both are 0 until the shares span half of it.
 func (h *Handover) getShareRange() (minShare, maxShare float64) {
@@ -95,8 +106,8 @@ func (h *Handover) EnterTerm() {
 
 // StartPoll returns the poll that a leader with work must broadcast, or nil.
 func (h *Handover) StartPoll(now time.Duration) *pb.HandoverPoll {
-	share, _ := h.getShareRange()
-	if share < minLostShare || now < max(h.allowedAt, h.polledAt+min(h.pollInterval, minPollInterval)) {
+	share := h.getOwnShare()
+	if share < minLostShare && !h.speed.needsReports() || now < max(h.allowedAt, h.polledAt+min(h.pollInterval, minPollInterval)) {
 		return nil
 	}
 	if h.pollInterval == 0 || now >= h.polledAt+2*maxPollInterval || share >= h.backoffShare+minLostShare {
@@ -129,7 +140,7 @@ func (h *Handover) HandlePoll(
 		}
 	}
 	if heardCount >= signing.GetQuorumSize(len(h.heardPollIDs)) {
-		h.owesReport, report = false, &pb.LostTimeReport{PollId: id}
+		h.owesReport, report = false, &pb.LostTimeReport{PollId: id, WorkTimeNs: uint64(h.speed.ownWorkTime)}
 		_, report.LostShare = h.getShareRange()
 	}
 	return mustRepeat, report
@@ -153,7 +164,10 @@ func (h *Handover) ShouldResign(now time.Duration, leaders []int) bool {
 			reportCount++
 		}
 	}
-	if reportCount < signing.GetQuorumSize(len(h.reports)) || !h.hasBetterSuccessor(leaders) {
+	if reportCount < signing.GetQuorumSize(len(h.reports)) {
+		return false
+	}
+	if h.speed.recordReports(h.reports); !h.hasBetterSuccessor(leaders) {
 		return false
 	}
 	h.allowedAt = now + minHandoverInterval
@@ -162,14 +176,14 @@ func (h *Handover) ShouldResign(now time.Duration, leaders []int) bool {
 
 // hasBetterSuccessor passes over a silent leader, which the others skip, and over one that will resign by this rule.
 func (h *Handover) hasBetterSuccessor(leaders []int) bool {
-	leastShare, _ := h.getShareRange()
+	leastShare := h.getOwnShare()
 	position := slices.Index(leaders, h.self)
 	for offset := 1; offset <= min(maxPassedCount+1, len(leaders)-1) && leastShare >= minLostShare; offset++ {
 		report := h.reports[leaders[(position+offset)%len(leaders)]]
 		if report == nil {
 			continue
 		}
-		share := report.GetLostShare()
+		share := h.speed.addSlowdown(report.GetLostShare(), time.Duration(report.GetWorkTimeNs()))
 		if share < leastShare/2 || 1-share > minSpeedup*(1-leastShare) {
 			return true
 		}

@@ -113,14 +113,19 @@ func (n *node) runSession(ctx context.Context) error {
 
 	var lostTime lostTimeMeter
 	go lostTime.measureLostTime(ctx)
+	var workTime workTimeMeter
+	if runloop.GetCoreCount() > 1 { // A validator with one core shares its machine with the others.
+		go workTime.measureWorkTime(ctx)
+	}
 
 	config := replica.Config{
 		Log: n.log, Self: n.self, Signer: n.key, Store: store, Recovered: recovered, Logger: n.logger,
 		Bucket: bucket, ArchiveOptions: n.config.Archive.getOptions(),
 		SafetyFile: safetyFile, WatermarkMemory: n.watermarkMemory, IsReadOnly: n.config.IsReadOnly,
 		Scheduler: loop, Network: relay, CoreCount: runloop.GetCoreCount(), HasSingleCore: runloop.GetCoreCount() == 1,
-		Preverifier: preverifier, GetLostShare: lostTime.getLostShare, InlinesSmallCuts: true,
-		GetRoundTrip: peerTransport.GetRoundTrip, IsReceivingBulk: peerTransport.IsReceivingBulk,
+		Preverifier: preverifier, GetLostShare: lostTime.getLostShare, GetWorkTime: workTime.getWorkTime,
+		InlinesSmallCuts: true,
+		GetRoundTrip:     peerTransport.GetRoundTrip, IsReceivingBulk: peerTransport.IsReceivingBulk,
 		Fail: func(err error) {
 			loop.Stop()
 			endSession(err)

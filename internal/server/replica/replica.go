@@ -75,6 +75,8 @@ type Config struct {
 	HasSingleCore bool
 	// GetLostShare, if not nil, returns the share of the last seconds in which the host has not run the process.
 	GetLostShare func() float64
+	// GetWorkTime, if not nil, returns pb.LostTimeReport.work_time_ns. It is read only with GetLostShare.
+	GetWorkTime func() time.Duration
 	// Preverifier, if not nil, must be new and have the committee of Log.
 	Preverifier *consensus.Preverifier
 	// InlinesSmallCuts is that of rationale.Config. Only the simulator clears it, to test batches at a light load.

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -14,11 +16,17 @@ func (r *Replica) checkLostTime() {
 	}
 	now, lostShare := r.environment.GetElapsed(), r.config.GetLostShare()
 	r.slowHost.RecordLoss(now, lostShare)
+	var workTime time.Duration
+	if r.config.GetWorkTime != nil {
+		workTime = r.config.GetWorkTime()
+	}
+	r.slowHost.RecordWorkTime(workTime)
 	if r.leader != r.config.Self || !r.IsParticipating() || !r.HasUnfinalizedContent() {
 		return
 	}
 	if r.slowHost.ShouldResign(now, r.config.Log.Leaders) {
-		r.config.Logger.Warn("resigning, because this host loses more time than a successor's", "lost_share", lostShare)
+		r.config.Logger.Warn("resigning, because this host is slower than a successor's",
+			"lost_share", lostShare, "signature_check_time", workTime)
 		r.core.ResignTerm()
 	} else if poll := r.slowHost.StartPoll(now); poll != nil {
 		r.broadcastHandoverPoll(poll)

@@ -658,7 +658,9 @@ type LostTimeReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	PollId uint64                 `protobuf:"varint,2,opt,name=poll_id,json=pollId,proto3" json:"poll_id,omitempty"`
 	// The share of the time in which the sender's host has not run it: the latest one, or the median of the last seconds if that is greater.
-	LostShare     float64 `protobuf:"fixed64,5,opt,name=lost_share,json=lostShare,proto3" json:"lost_share,omitempty"`
+	LostShare float64 `protobuf:"fixed64,5,opt,name=lost_share,json=lostShare,proto3" json:"lost_share,omitempty"`
+	// The least time that the sender's processor has needed for a fixed computation, or 0.
+	WorkTimeNs    uint64 `protobuf:"varint,6,opt,name=work_time_ns,json=workTimeNs,proto3" json:"work_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +705,13 @@ func (x *LostTimeReport) GetPollId() uint64 {
 func (x *LostTimeReport) GetLostShare() float64 {
 	if x != nil {
 		return x.LostShare
+	}
+	return 0
+}
+
+func (x *LostTimeReport) GetWorkTimeNs() uint64 {
+	if x != nil {
+		return x.WorkTimeNs
 	}
 	return 0
 }
@@ -1477,11 +1486,13 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"\x1e\n" +
 	"\fHandoverPoll\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"w\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\x99\x01\n" +
 	"\x0eLostTimeReport\x12\x17\n" +
 	"\apoll_id\x18\x02 \x01(\x04R\x06pollId\x12\x1d\n" +
 	"\n" +
-	"lost_share\x18\x05 \x01(\x01R\tlostShareJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04J\x04\b\x04\x10\x05R\x05shareR\tmin_shareR\tmax_share\"H\n" +
+	"lost_share\x18\x05 \x01(\x01R\tlostShare\x12 \n" +
+	"\fwork_time_ns\x18\x06 \x01(\x04R\n" +
+	"workTimeNsJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04J\x04\b\x04\x10\x05R\x05shareR\tmin_shareR\tmax_share\"H\n" +
 	"\x11ConfigurationPoll\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x10\n" +
