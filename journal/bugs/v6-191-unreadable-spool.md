@@ -12,3 +12,6 @@ That abstention was stored like any dissent, and so a restarted validator repeat
 requires it like a missing one, and repeats the read once it is back. After the judge timeout it abstains provisionally, as without a bundle.
 
 **Tests.** `TestUnreadableSpoolsChangeNoOutcome` in the simulator, and `TestUnreadableBundleIsLoggedAndFetchedAgain`.
+
+**On real processes,** four validators had agents of 25 s and incompressible evidence, and their spools were truncated after 23 s. Before the fix, with 11 to 22 MiB in each spool, 417 of 1,400 proposals had no decision after 60 s.
+After it, with 59 to 73 MiB, all 2,200 were decided, and the p99 was 28.6 s. One valid proposal escalated; the judges had their default error rates, and its cause was not examined.

@@ -60,7 +60,7 @@ Claims' signatures are verified by up to three goroutines. That was not measured
 - Each block evaluated every proposal beyond its deadline. It now evaluates 256 per domain, and all of them every 500 ms. Such a backlog was not timed.
 - Each block walked all unavailable attempts to find the newest. It now starts from the end of that list.
 - **A snapshot of 100,000 pending proposals still delays a round by about 220 ms** on three cores, and has 86 MB (`BenchmarkSnapshotOfBacklog`, one run). 9,200 take 20 to 45 ms on one core.
-  With single votes every part changes between snapshots, so none can be reused. The remedy is a snapshot of the state some blocks earlier, encoded over those blocks, with a copy of each proposal before its first change. It was not built.
+  With single votes every part changes between snapshots, so none can be reused. The remedy is a snapshot of the state some blocks earlier, encoded over those blocks, with a copy of each proposal before its first change. It was [built later](snapshot-of-a-backlog.md).
 - A change of the awaited validators, and governance, still evaluate every pending proposal once.
 
 ## The bytes of a block

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// ListPendingHeights iterates, in no order, over heights at which pending proposals were first admitted. They include the
-// lowest and the highest of all, and those of the observations, for which the second value is true.
+// ListPendingHeights iterates, in no order, over heights at which pending proposals were first admitted. They include
+// the lowest and the highest of all, and those of the observations, for which the second value is true.
 func (l *Ledger) ListPendingHeights() iter.Seq2[uint64, bool] {
 	mayHaveObservations := slices.ContainsFunc(l.domains, l.isObserved)
 	return func(yield func(uint64, bool) bool) {

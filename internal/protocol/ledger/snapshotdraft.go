@@ -151,7 +151,8 @@ func (d *snapshotDraft) encodeBlocks(last *pb.Block) {
 	d.blockParts, d.blocks = append(d.blockParts, splitIntoParts(encoded)...), nil
 }
 
-// finishSnapshot is called at the end of each block, and returns its snapshot or nil. isDue is the earlier isSnapshotDue.
+// finishSnapshot is called at the end of each block, and returns its snapshot or nil.
+// isDue is the result of isSnapshotDue before the block.
 func (l *Ledger) finishSnapshot(batch *Batch, isDue bool) *Snapshot {
 	d := l.draft
 	if d != nil && l.successor != nil { // The next epoch's committee cannot execute a block of this one.

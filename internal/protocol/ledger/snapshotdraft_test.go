@@ -9,7 +9,8 @@ import (
 )
 
 // rewindDraft makes a draft that starts before the next block encode all proposals after that block. The harness
-// compares the digest with that of a ledger which has encoded them before, so each test finds a missing preserveProposal.
+// compares the digest with that of a ledger which has encoded them before, so each test finds a missing
+// preserveProposal.
 func (l *Ledger) rewindDraft() {
 	if l.draft != nil || l.legacy != nil {
 		return

@@ -89,7 +89,8 @@ func (p *spool) followHeap(freeHeapBytes int64) {
 	}
 	spareBytes := max(int64(p.residentBytes)+freeHeapBytes-int64(p.memoryBytes/spareHeapDivisor), 0)
 	p.freeHeapBytes = freeHeapBytes
-	p.maxResidentBytes = min(max(uint64(spareBytes), p.memoryBytes/residentMemoryDivisor), p.memoryBytes/maxResidentDivisor)
+	minBytes, maxBytes := p.memoryBytes/residentMemoryDivisor, p.memoryBytes/maxResidentDivisor
+	p.maxResidentBytes = min(max(uint64(spareBytes), minBytes), maxBytes)
 }
 
 func (p *spool) addCandidate(r *record) {
