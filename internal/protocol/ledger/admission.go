@@ -255,7 +255,7 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 		*attempt = Attempt{
 			ID: ordered.ID, ProposalID: p.id, Header: ordered.Attempt, Encoded: ordered.encoded.Attempt, encodedSigned: ordered.encoded.SignedProposal,
 			Position: position, proposal: p, isVerified: rival != nil,
-			hasStandingApproval: candidate.hasStandingApproval,
+			hasStandingApproval: candidate.hasStandingApproval, skipped: candidate.skipped,
 		}
 		l.addAttempt(attempt)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 const typicalAttemptsPerBallot = 8
@@ -30,10 +31,10 @@ type Batch struct {
 	// payload is what a legacy block is executed from.
 	payload    []byte
 	verifyOnce sync.Once
-	// candidates holds the results of the stateless checks, indexed like Attempts.
-	candidates []candidate
-	claims     []InspectedClaim
-	// sequence is that of the configuration under which they ran.
+	// getCandidates and getClaims run the stateless checks at their first call. Candidates are indexed like Attempts.
+	getCandidates func() []candidate
+	getClaims     func() []InspectedClaim
+	// sequence is that of the configuration under which they run.
 	sequence uint64
 }
 
@@ -64,6 +65,7 @@ type candidate struct {
 	// variantKeys is that of proposal.
 	variantKeys                   []signing.Digest
 	isCanary, hasStandingApproval bool
+	skipped                       validatorset.Set
 	err                           error
 }
 
@@ -97,6 +99,13 @@ func DecodeBatchAt(version uint32, payload []byte) *Batch {
 // VerifySignatures verifies the signatures of the ballots in one batch, and runs the stateless checks of admission.
 // Only the first call does the work. It may run on any goroutine, ahead of or concurrently with Execute.
 func (b *Batch) VerifySignatures(log *genesis.Log) {
+	b.verifyBallots(log)
+	b.getCandidates()
+	b.getClaims()
+}
+
+// verifyBallots is the part of VerifySignatures that Execute needs first. Another goroutine can do the rest meanwhile.
+func (b *Batch) verifyBallots(log *genesis.Log) {
 	b.verifyOnce.Do(func() {
 		claims, records := make([]signing.Claim, 0, len(b.Ballots)), make([]*BatchBallot, 0, len(b.Ballots))
 		verified, _ := log.Committee.ListCertificateClaims(b.VerifiedCertificate) // nil has no claims.
@@ -111,7 +120,8 @@ func (b *Batch) VerifySignatures(log *genesis.Log) {
 		for index, isValid := range log.Committee.Verifier.Verify(claims...) {
 			records[index].IsValid = isValid
 		}
-		b.candidates, b.claims, b.sequence = b.inspectAttempts(log), b.inspectClaims(log), log.Sequence
+		b.getCandidates = sync.OnceValue(func() []candidate { return b.inspectAttempts(log) })
+		b.getClaims, b.sequence = sync.OnceValue(func() []InspectedClaim { return b.inspectClaims(log) }), log.Sequence
 	})
 }
 
@@ -123,7 +133,7 @@ func (b *Batch) AreBallotsValid() bool {
 // listCandidates repeats the checks of the attempts if the configuration has changed since VerifySignatures.
 func (b *Batch) listCandidates(log *genesis.Log) []candidate {
 	if b.sequence == log.Sequence {
-		return b.candidates
+		return b.getCandidates()
 	}
 	return b.inspectAttempts(log)
 }
@@ -163,6 +173,7 @@ func inspectAttempt(log *genesis.Log, ordered *BatchAttempt) candidate {
 	return candidate{
 		identity: identifyProposal(source, ordered.encoded.Proposal, ordered.encoded.Change), domain: domain,
 		isCanary: isCanary(log, source), hasStandingApproval: mayHaveStandingApproval(attempt),
+		skipped: DecodeSkippedMembers(attempt),
 	}
 }
 

@@ -118,7 +118,7 @@ func (l *Ledger) applyClaims(batch *Batch) {
 	if l.successor != nil { // The change that ends an epoch is its last entry.
 		return
 	}
-	claims := batch.claims
+	claims := batch.getClaims()
 	if batch.sequence != l.log.Sequence {
 		claims = batch.inspectClaims(l.log)
 	}

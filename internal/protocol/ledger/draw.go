@@ -66,7 +66,7 @@ func (l *Ledger) PredictDraws(batch *Batch, validator int) iter.Seq2[signing.Dig
 			ordered, isRepeated := &batch.Attempts[offset], earlier[candidate.changeID] || earlier[candidate.keyID]
 			earlier[candidate.changeID], earlier[candidate.keyID] = true, true
 			first := newStage(candidate.domain.FindPanel(ordered.Attempt.GetPanel()), ordered.Attempt)
-			isAsked := candidate.err == nil && first.asksValidator(validator, ordered.Attempt)
+			isAsked := candidate.err == nil && first.asksValidator(validator, &candidate.skipped)
 			if isAsked && !isRepeated && l.isFirstDraw(ordered, &candidate, offset) && !yield(ordered.ID, candidate.getDraw()) {
 				return
 			}

@@ -200,7 +200,7 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 	if expected := l.checkpoint.GetHeight() + 1; header.GetHeight() != expected {
 		panic(fmt.Sprintf("ledger received block %d, expected block %d", header.GetHeight(), expected))
 	}
-	batch.VerifySignatures(l.log)
+	batch.verifyBallots(l.log)
 	l.writerMutex.Lock()
 	defer l.writerMutex.Unlock()
 	if l.header == nil && isLegacyVersion(header.GetVersion()) {

@@ -47,18 +47,18 @@ type PanelActivity struct {
 
 func (s *stage) canWiden() bool { return s.panel != nil && s.stageIndex < len(s.panel.Stages)-1 }
 
-func (s *stage) asksValidator(validator int, attempt *pb.Attempt) bool {
+func (s *stage) asksValidator(validator int, skipped *validatorset.Set) bool {
 	return s.panel == nil ||
-		s.panel.Stages[s.stageIndex].Members.Contains(validator) && !s.listSkipped(attempt).Contains(validator)
+		s.panel.Stages[s.stageIndex].Members.Contains(validator) && !s.listSkipped(skipped).Contains(validator)
 }
 
-// listSkipped returns the validators that the attempt's ingress has left out of the stage. That only withholds votes,
+// listSkipped returns the validators that an attempt's ingress has left out of the stage. That only withholds votes,
 // which completes no commit, and it ends as soon as the other members cannot decide the proposal or are late.
-func (s *stage) listSkipped(attempt *pb.Attempt) validatorset.Set {
+func (s *stage) listSkipped(skipped *validatorset.Set) validatorset.Set {
 	if s.widenedAtMs != 0 || !s.canWiden() {
 		return validatorset.Set{}
 	}
-	return DecodeSkippedMembers(attempt)
+	return *skipped
 }
 
 // DecodeSkippedMembers returns the attempt's skipped_members, or the empty set if that is malformed.
@@ -69,7 +69,7 @@ func DecodeSkippedMembers(attempt *pb.Attempt) validatorset.Set {
 
 // listAsked returns the validators that judge an available proposal with a panel.
 func (p *proposal) listAsked() validatorset.Set {
-	return p.panel.Stages[p.stageIndex].Members.Subtract(p.listSkipped(p.available.Header))
+	return p.panel.Stages[p.stageIndex].Members.Subtract(p.listSkipped(&p.available.skipped))
 }
 
 // GetPanel returns the panel of the attempt's proposal, or nil.
@@ -77,7 +77,7 @@ func (a *Attempt) GetPanel() *policy.Panel { return a.proposal.panel }
 
 // IsAskedOf reports whether the validator must obtain the bundle. The votes of the others count all the same.
 func (a *Attempt) IsAskedOf(validator int) bool {
-	return a.proposal.asksValidator(validator, a.Header) || a.proposal.hasObjectionCheck()
+	return a.proposal.asksValidator(validator, &a.skipped) || a.proposal.hasObjectionCheck()
 }
 
 // FindPinnedPanel returns the panel number that a new attempt with this idempotency key inherits, if there is one.

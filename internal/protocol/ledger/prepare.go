@@ -60,7 +60,7 @@ func sumCacheLines(data []byte) (sum uint64) {
 
 // reserveResult allocates what the block's Result needs.
 func (l *Ledger) reserveResult(batch *Batch, decisionCount int) {
-	entryCount, durableCount := decisionCount+len(batch.claims), 0
+	entryCount, durableCount := decisionCount+len(batch.getClaims()), 0
 	for _, acknowledged := range l.statements.batchHolders {
 		durableCount += len(acknowledged.holders)
 	}
@@ -83,7 +83,7 @@ func (l *Ledger) reserveResult(batch *Batch, decisionCount int) {
 			Durable:  make([]OrderedRationales, 0, durableCount),
 		},
 	}
-	byteCount := decisionCount*typicalEntryBytes + len(batch.claims)*typicalEntryBytes/4
+	byteCount := decisionCount*typicalEntryBytes + len(batch.getClaims())*typicalEntryBytes/4
 	if len(l.spareBytes) < byteCount {
 		l.spareBytes = make([]byte, 2*byteCount) // The next call discards less than half of it.
 		clear(l.spareBytes)                      // It takes the page faults.
@@ -102,10 +102,10 @@ func (l *Ledger) cloneBytes(data []byte) (cloned []byte) {
 
 // prepareClaims decodes the footprints that the block's claims name, and hashes their keys.
 func (l *Ledger) prepareClaims(batch *Batch) {
-	c, indexCount := &l.conflicts, 0
-	c.prepared = make(map[uint64]*footprint, len(batch.claims))
-	for index := range batch.claims {
-		claim := &batch.claims[index]
+	c, claims, indexCount := &l.conflicts, batch.getClaims(), 0
+	c.prepared = make(map[uint64]*footprint, len(claims))
+	for index := range claims {
+		claim := &claims[index]
 		indexes := claim.signed.GetClaim().GetEntryIndexes()
 		if claim.Err != nil || isPlainResult(claim.signed.GetClaim()) {
 			continue

@@ -19,7 +19,9 @@ type Attempt struct {
 	// hasStandingApproval is the result of mayHaveStandingApproval.
 	hasStandingApproval bool
 	// admittedAtMs is by the evidence clock.
-	admittedAtMs        int64
+	admittedAtMs int64
+	// skipped is the result of DecodeSkippedMembers, which each evaluation reads.
+	skipped             validatorset.Set
 	StoredBy, CheckedBy validatorset.Set
 
 	ID, ProposalID signing.Digest

@@ -286,8 +286,8 @@ func decodeAttempts(messages []*pb.SnapshotAttempt, bitmaps *bitmapDecoder) (att
 		attempts = append(attempts, &Attempt{
 			ID: signing.HashEncodedAttempt(parts.Attempt), Header: header, Encoded: parts.Attempt, encodedSigned: parts.SignedProposal, isVerified: source.GetVerified(),
 			Position: ballot.Position{Height: source.GetHeight(), Offset: source.GetOffset()}, admittedAtMs: source.GetAdmittedAtMs(),
-			hasStandingApproval: mayHaveStandingApproval(header),
-			ingresses:           bitmaps.decodeSet(source.GetIngresses()), StoredBy: bitmaps.decodeSet(source.GetStoredBy()), CheckedBy: bitmaps.decodeSet(source.GetCheckedBy()),
+			hasStandingApproval: mayHaveStandingApproval(header), skipped: DecodeSkippedMembers(header),
+			ingresses: bitmaps.decodeSet(source.GetIngresses()), StoredBy: bitmaps.decodeSet(source.GetStoredBy()), CheckedBy: bitmaps.decodeSet(source.GetCheckedBy()),
 		})
 	}
 	return attempts, nil

@@ -77,8 +77,9 @@ func TestPositionsResolveForRetentionTimeAfterClosing(t *testing.T) {
 func TestFloodOfAttemptsIsBoundedAndKeepsPendingPositions(t *testing.T) {
 	h := startHarness(t, newFixture(4, editParameters(func(p *pb.Parameters) { p.SnapshotIntervalBlocks = 4 })))
 	id := h.startVoting("key", "network")
-	flood := &Batch{Attempts: make([]BatchAttempt, 40_000), candidates: slices.Repeat([]candidate{{err: errBallotSignature}}, 40_000)}
-	flood.verifyOnce.Do(func() {})
+	flood := &Batch{Attempts: make([]BatchAttempt, 40_000)}
+	flood.verifyBallots(h.Log)
+	flood.getCandidates = func() []candidate { return slices.Repeat([]candidate{{err: errBallotSignature}}, 40_000) }
 	var result *Result
 	for range 13 {
 		h.height++

@@ -100,6 +100,9 @@ func (e *Executor) executeQueued() {
 		l.deliver(blocks[len(blocks)-1].id, state.GetCheckpoint())
 		return state
 	})
+	// Execute needs the checks of the attempts and the claims only after the votes.
+	last, log := blocks[len(blocks)-1], e.finalized.GetGovernance().Log
+	e.environment.Scheduler.RunJob(runloop.PoolOrdering, func() { last.getBatch().VerifySignatures(log) }, func() {})
 }
 
 // executeChain reports false if a block does not extend state, or follows the last one of the epoch.
