@@ -62,7 +62,7 @@ Eight validators on six shared cores took 200/s for 60 s, with judges of 5 to 60
 | The admission by credits | 31%, with seven leader changes |
 | More room for garbage | 11%; 0.05% |
 
-The result depends on the machine's load, because the collector is near its limit. The API is now the largest user of memory: with four validators, each had 120 MB of stacks and about 155 MB of heap for connections and waiting requests.
+The result depended on the machine's load, because the collector was near its limit; [a later change](heap-of-a-backlog.md) gave it room. The API is now the largest user of memory: with four validators, each had 120 MB of stacks and about 155 MB of heap for connections and waiting requests.
 
 ## Wrong guesses
 
