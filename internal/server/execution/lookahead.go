@@ -3,6 +3,7 @@ package execution
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
@@ -100,9 +101,6 @@ func (e *Executor) executeQueued() {
 		l.deliver(blocks[len(blocks)-1].id, state.GetCheckpoint())
 		return state
 	})
-	// Execute needs the checks of the attempts and the claims only after the votes.
-	last, log := blocks[len(blocks)-1], e.finalized.GetGovernance().Log
-	e.environment.Scheduler.RunJob(runloop.PoolOrdering, func() { last.getBatch().VerifySignatures(log) }, func() {})
 }
 
 // executeChain reports false if a block does not extend state, or follows the last one of the epoch.
@@ -112,7 +110,12 @@ func executeChain(state *ledger.Ledger, blocks []*storedBlock) bool {
 		if !bytes.Equal(block.header.GetParentId(), parentID[:]) || state.GetCheckpoint().GetEpochEnd() != nil {
 			return false
 		}
-		state.Execute(block.header, block.getBatch())
+		// Execute needs the checks of the attempts and the claims only after the votes.
+		batch, log := block.getBatch(), state.GetGovernance().Log
+		var inspection sync.WaitGroup
+		inspection.Go(func() { batch.VerifySignatures(log) })
+		state.Execute(block.header, batch)
+		inspection.Wait()
 	}
 	return true
 }
