@@ -35,3 +35,8 @@ Four validators shared 100 Mbit/s, and one client sent bundles of 10 MB. A small
 
 The detour is limited to 256 KiB/s for each peer, and to the 10 s after a large message. A third connection would add half as many handshakes, and chunks with acknowledgements would limit the rate between regions.
 The large bundles are still sent about three times as often as necessary, by retries and by pulls of pushes in transit.
+
+## The script with stated stores
+
+Deletions now need `source_store` and `backup_store`. The script of the catalogs lacked them, so its deletions were refused and it passed without measuring this case.
+With [that setup](../measurements/costly-evidence.patch), all 801 deletions commit, and the other client's p50 rose from 131 to 133 ms in one run and from 127 to 159 ms in another. Its p99 rose from 176 to 247 ms, and from 262 to 1,543 ms.

@@ -54,7 +54,14 @@ One run each on 64 machines, on other hosts and with other changes between them,
 With instant judges the runtime's share was 5%. At 4,000/s the resident size fell from 1.21 to 0.72 GB, and the CPU time from 33.7 to 32.1 ms per decision.
 The round of 28 ms had a leader that lost 26% of its CPU time, and that of 23 ms one that lost 1%.
 
-RESULTS_ONE_MACHINE
+On one machine, eight validators on six cores took 200/s for 60 s, with judges of 5 to 60 s and a budget of 512 MiB. The first two runs also took profiles. The code changed between the runs.
+
+| Code | Undecided, of 12,000 | Refusals | Peak resident size, MiB |
+|---|---|---|---|
+| Before | 82 | 2,482 | 509 |
+| After | 0, 0, 0, 0 | 376, 187, 0, 231 | 478, 492, 481, 482 |
+
+The live heap there is still about 250 MB, and the stacks of the API's waiting calls take 75 MB, so the collector works at its limit.
 
 ## Wrong guesses, and what was not built
 

@@ -52,7 +52,8 @@ func TestSnapshotOfABacklogIsEncodedOverSeveralBlocks(t *testing.T) {
 		require.NoError(t, err)
 		requireEqual(t, "earlier blocks", len(state.GetEarlierBlocks()) >= 3, true)
 		requireEqual(t, "has decisions since its state", state.GetLogSize() < result.Snapshot.LogSize, true)
-		restored = require.Value(result.Snapshot.RestoreLedger(fixture.Log))
+		restored, err = result.Snapshot.RestoreLedger(fixture.Log)
+		require.NoError(t, err)
 		requireEqual(t, "digest of the restored state", restored.buildSnapshot().Digest, prepared.buildSnapshot().Digest)
 		linkedCount := 0
 		for p := range prepared.proposalOrder.listValues() {
