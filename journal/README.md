@@ -93,6 +93,8 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Memory of judge calls in progress](decisions/memory-of-judge-calls.md)
 - [Unpacking a bundle once for a slow judge](decisions/unpack-once.md)
 - [Slow judges and the spool](decisions/slow-judges.md)
+- [The heap of a backlog](decisions/heap-of-a-backlog.md)
+- [The snapshot of a backlog](decisions/snapshot-of-a-backlog.md)
 - [Costly and large evidence delays only its sender](decisions/costly-evidence.md)
 
 ### Policies and claims
