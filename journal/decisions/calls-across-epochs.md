@@ -58,7 +58,7 @@ That is sound only if the same judges cannot draw again. Their results are kept 
 |---|---|
 | Return the attempt only after a commit | It is sound without any dissents, but a refused change would still count twice |
 | Keep the ordered dissenters in the ledger, and count a reversal | It misses a dissent that the leader has withheld |
-| Repeat the stored dissent without a call, as after a restart | The vote would lose its rationale. The validator resumes the call, and uses the stored vote only if the verdict differs |
+| Resume the call, and use the stored vote only if the verdict differs | It was built first, and [lost that vote's rationale](../bugs/v6-300-repeated-dissent-without-rationale.md). The validator repeats the stored dissent and its text without a call |
 | Count nothing after a replacement either | Other judges are another draw |
 
 ## Planned stops

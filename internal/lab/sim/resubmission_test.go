@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -58,7 +59,7 @@ func TestProposalsAroundAChangeAreDecidedByTheirFirstJudges(t *testing.T) {
 	})
 }
 
-// A dropped proposal uses no further attempt, so its retry must be no second draw, even if the judge is called again.
+// A dropped proposal uses no further attempt, so its retry must be no second draw, even if the judge would now differ.
 func TestRejectionOfADroppedProposalIsRepeatedInTheNextEpoch(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
 		s.changesMembership = true
@@ -96,5 +97,12 @@ func TestRejectionOfADroppedProposalIsRepeatedInTheNextEpoch(t *testing.T) {
 		if verdicts[1] != pb.Verdict_VERDICT_REJECT || verdicts[2] != pb.Verdict_VERDICT_REJECT {
 			s.failf("the verdicts of validator 0 by epoch are %v, expected two rejections", verdicts)
 		}
+		s.runFor(time.Second)
+		decision := s.checker.entries[harmful.receipt.GetEntry().GetIndex()]
+		texts := s.listSignedTexts(decision)
+		if !slices.ContainsFunc(texts, func(text signedText) bool { return text.author.index == 0 }) {
+			s.failf("the repeated rejection of validator 0 has no rationale")
+		}
+		s.checkRationalesAreReadable(decision)
 	})
 }

@@ -3,7 +3,6 @@ package voting
 import (
 	"bytes"
 
-	"github.com/pilgrim-cloud/declog/judge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -28,38 +27,14 @@ func (v *Voter) storeDissent(t *task, vote *pb.Vote) {
 	v.config.Syncer.RunAfterSharedSync(func() {})
 }
 
-// repeatDissent reports whether a stored dissent determines the task's vote, and casts it.
+// repeatDissent reports whether a stored dissent determines the task's vote, and casts it with its stored rationale.
 func (v *Voter) repeatDissent(t *task) bool {
-	dissent := v.findDissent(t)
-	if dissent == nil || v.needsResumedCall(dissent) {
+	dissent := v.config.Store.FindDissent(t.proposalID)
+	if dissent.GetVote() == nil || !t.hasJudgeAndPolicy(dissent.GetJudgeVersion(), dissent.GetPolicyDigest()) {
 		return false
 	}
 	v.repeatVote(t, dissent.GetVote(), "")
 	return true
-}
-
-func (v *Voter) findDissent(t *task) *pb.Dissent {
-	dissent := v.config.Store.FindDissent(t.proposalID)
-	if dissent.GetVote() == nil || !t.hasJudgeAndPolicy(dissent.GetJudgeVersion(), dissent.GetPolicyDigest()) {
-		return nil
-	}
-	return dissent
-}
-
-// needsResumedCall reports whether the dissent is a verdict from an earlier epoch. Only the call has its rationale.
-func (v *Voter) needsResumedCall(dissent *pb.Dissent) bool {
-	return dissent.GetHeight() < v.config.Log.Committee.Origin.GetHeight() &&
-		!judge.IsFailureReason(dissent.GetVote().GetAbstentionReason())
-}
-
-// keepDissent returns judgment unless it has another verdict than the task's dissent in an earlier epoch.
-// The process has then lost the first call.
-func (v *Voter) keepDissent(t *task, judgment judge.Judgment) judge.Judgment {
-	if dissent := v.findDissent(t); dissent != nil && v.needsResumedCall(dissent) &&
-		dissent.GetVote().GetVerdict() != judgment.Vote.GetVerdict() {
-		return judge.Judgment{Vote: dissent.GetVote()}
-	}
-	return judgment
 }
 
 // revokeDissent appends a record without a vote, because a deletion is not durable.

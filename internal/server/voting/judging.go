@@ -137,9 +137,7 @@ func (v *Voter) callJudge(t *task) {
 				v.resumeSuccessor(t)
 			})
 		} else if isCanceled := t.isRemoved && v.findOwnCall(t) == nil; !isCanceled {
-			if v.config.ObserveJudgment(judgment, err); err == nil {
-				judgment = v.keepDissent(t, judgment)
-			}
+			v.config.ObserveJudgment(judgment, err)
 			v.acceptResult(t, callResult{judgment: judgment, err: err, isCaseError: v.isCaseError(t, judgment.Vote.GetAbstentionReason(), err)})
 		}
 	})
