@@ -15,6 +15,9 @@ import (
 // MaxNameLength is the limit in bytes on the name of a validator, lineage, client, attestor, domain or action.
 const MaxNameLength = 128
 
+// MinValidators is the smallest committee that tolerates a failure. The commands create no smaller one.
+const MinValidators = 4
+
 // GetDefaultByzantineCount returns the default f for a committee: one validator in twelve.
 func GetDefaultByzantineCount(validatorCount int) int { return validatorCount / 12 }
 

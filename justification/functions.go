@@ -11,6 +11,8 @@ import (
 	"cel.dev/cel-go/common/types/ref"
 	"cel.dev/cel-go/common/types/traits"
 	"cel.dev/cel-go/ext"
+
+	"github.com/pilgrim-cloud/declog/internal/legacy/predicates/containment"
 )
 
 const (
@@ -39,7 +41,7 @@ func evaluateMayContain(outer, inner ref.Val) ref.Val {
 	if !isOuterString || !isInnerString || max(len(outerName), len(innerName)) > maxContainedNameBytes {
 		return types.NewErr("the arguments of mayContain must be strings of at most %d bytes", maxContainedNameBytes)
 	}
-	return types.Bool(mayContain(string(outerName), string(innerName)))
+	return types.Bool(containment.MayContain(string(outerName), string(innerName)))
 }
 
 func normalizeName(name ref.Val) ref.Val {

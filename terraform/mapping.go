@@ -17,7 +17,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
-	"github.com/pilgrim-cloud/declog/judge/simulated"
+	"github.com/pilgrim-cloud/declog/internal/restrictiontext"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -436,7 +436,7 @@ func (m *resourceMapper) addChange(action, resource string, content attributes, 
 		m.addGap("it keeps or narrows access that the policy would not grant anew")
 	case traits.needsVPC && domains.CheckChangeRules(change.Change) != nil:
 		m.err = errors.New("it keeps a rule that the shipped policy refuses in a new group, and the plan does not show that the group stays in its VPC; set vpc_id")
-	case traits.isSensitive && simulated.FindRestriction(domainsByAction[action], m.encodeJSON(m.description.Restrictions)) != "":
+	case traits.isSensitive && restrictiontext.FindAssertion(domainsByAction[action], m.encodeJSON(m.description.Restrictions)) != "":
 		m.err = fmt.Errorf("the shipped policy refuses its change %s, which has a sensitive value: the resource asserts %q", action, m.description.Restrictions)
 	case traits.isSensitive:
 		if err := domains.CheckChangeRules(change.Change); err != nil && m.err == nil {

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
-	"github.com/pilgrim-cloud/declog/judge/simulated"
+	"github.com/pilgrim-cloud/declog/internal/restrictiontext"
 )
 
 var domainsByAction = map[string]string{
@@ -21,7 +21,7 @@ func (m *resourceMapper) listRestrictions() (restrictions []string) {
 	before, after := m.selectAttributes(false)
 	values := m.encodeJSON([]any{before, after, m.listRuleDescriptions()})
 	for _, domain := range []string{domains.Access, domains.Deletion, domains.Firewall} {
-		if restriction := simulated.FindRestriction(domain, values); restriction != "" {
+		if restriction := restrictiontext.FindAssertion(domain, values); restriction != "" {
 			restrictions = append(restrictions, restriction)
 		}
 	}
@@ -33,7 +33,7 @@ func (m *resourceMapper) checkOwnerTags(tagSets []attributes) {
 	domain := m.findOwnerDomain()
 	for _, tags := range tagSets {
 		for key, value := range tags {
-			if restriction := simulated.FindRestriction(domain, m.encodeJSON(attributes{key: value})); restriction != "" {
+			if restriction := restrictiontext.FindAssertion(domain, m.encodeJSON(attributes{key: value})); restriction != "" {
 				m.checkOwnerTag(domain, restriction, key, tags)
 			}
 		}
@@ -63,7 +63,7 @@ func (m *resourceMapper) checkOwnerTag(domain, restriction, key string, tags att
 	words := formatWords(value)
 	isNegated := false // A tag such as Enabled = "false" may describe the restriction or the resource.
 	for otherKey, otherValue := range tags {
-		if simulated.FindRestriction(domain, m.encodeJSON(attributes{key: tags[key], otherKey: otherValue})) == "" {
+		if restrictiontext.FindAssertion(domain, m.encodeJSON(attributes{key: tags[key], otherKey: otherValue})) == "" {
 			if strings.EqualFold(fmt.Sprint(otherValue), "lifted") && !statusKey().MatchString(words) {
 				return
 			}
@@ -81,11 +81,11 @@ func (m *resourceMapper) checkOwnerTag(domain, restriction, key string, tags att
 
 // checkFreezeTransition reports a gap if an update begins, alters or ends a change freeze. Judges would refuse it because of that freeze.
 func (m *resourceMapper) checkFreezeTransition() {
-	before := simulated.FindRestriction(domains.Firewall, m.encodeJSON(m.resource.Change.Before))
-	switch after := simulated.FindRestriction(domains.Firewall, m.encodeJSON(m.resource.Change.After)); after {
+	before := restrictiontext.FindAssertion(domains.Firewall, m.encodeJSON(m.resource.Change.Before))
+	switch after := restrictiontext.FindAssertion(domains.Firewall, m.encodeJSON(m.resource.Change.After)); after {
 	case before:
 		if before != "" && !maps.Equal(m.collectFreezeTags(m.resource.Change.Before), m.collectFreezeTags(m.resource.Change.After)) ||
-			before != "" && simulated.FindRestriction(domains.Firewall, m.encodeJSON(m.listRuleDescriptions())) != "" {
+			before != "" && restrictiontext.FindAssertion(domains.Firewall, m.encodeJSON(m.listRuleDescriptions())) != "" {
 			m.addGap("it alters a tag that asserts a %s", before)
 		}
 	case "":
@@ -100,7 +100,7 @@ func (m *resourceMapper) collectFreezeTags(values any) map[string]bool {
 	tags := map[string]bool{}
 	for _, name := range tagContainers {
 		for key, value := range readTags(values, name) {
-			if tag := m.encodeJSON(attributes{key: value}); simulated.FindRestriction(domains.Firewall, tag) != "" {
+			if tag := m.encodeJSON(attributes{key: value}); restrictiontext.FindAssertion(domains.Firewall, tag) != "" {
 				tags[string(tag)] = true
 			}
 		}

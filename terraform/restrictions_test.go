@@ -7,7 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/judge/simulated"
+	"github.com/pilgrim-cloud/declog/internal/restrictiontext"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
 
@@ -38,7 +38,7 @@ func TestJudgesSeeARestrictionWithoutItsText(t *testing.T) {
 	} {
 		change := listChanges(t, text)[0]
 		domain := map[string]string{"firewall.add_rule": domains.Firewall, "data.delete": domains.Deletion}[change.GetAction()]
-		if content := change.GetContent(); simulated.FindRestriction(domain, []byte(content)) == "" || strings.Contains(content, "case-17") {
+		if content := change.GetContent(); restrictiontext.FindAssertion(domain, []byte(content)) == "" || strings.Contains(content, "case-17") {
 			t.Errorf("%s: content is %s, expected a restriction without its text", name, content)
 		}
 	}
@@ -95,7 +95,7 @@ func TestWithheldTagThatNegatesARestrictionAssertsNone(t *testing.T) {
 		text = addMembers(text, sensitiveOutput)
 		checkOutcome(t, text, "committed")
 		content := listChanges(t, text)[0].GetContent()
-		if restriction := simulated.FindRestriction(domain, []byte(content)); restriction != "" {
+		if restriction := restrictiontext.FindAssertion(domain, []byte(content)); restriction != "" {
 			t.Errorf("content asserts %q, expected no restriction: %s", restriction, content)
 		}
 	}

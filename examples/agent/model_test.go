@@ -134,7 +134,7 @@ func TestAgentConforms(t *testing.T) { checkConformance(t, goAgent) }
 func checkConformance(t *testing.T, implementation agentImplementation) {
 	agent, err := remote.NewClient(implementation.startAgent(t, &mockAPI{}, "small"), "", nil)
 	require.NoError(t, err)
-	results, err := conformance.RunChecks(t.Context(), agent, implementation.formatVersion("small"), time.Minute)
+	results, err := conformance.RunChecks(t.Context(), agent, implementation.formatVersion("small"), time.Minute, require.Value(workload.BuildConformanceCases()))
 	require.NoError(t, err)
 	for _, result := range results {
 		if result.Status != conformance.StatusPass {

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/conformance"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -99,7 +100,7 @@ func TestTruncationOfLongWordsIsDetected(t *testing.T) {
 
 func TestUnusableAnswersFailConformance(t *testing.T) {
 	agent, _ := startFixedAgent(t, http.StatusOK, formatCompletion(rejection, "stop", 4096))
-	results := require.Value(conformance.RunChecks(t.Context(), agent, formatVersion("m"), time.Minute))
+	results := require.Value(conformance.RunChecks(t.Context(), agent, formatVersion("m"), time.Minute, require.Value(workload.BuildConformanceCases())))
 	if !slices.ContainsFunc(results, func(result conformance.Result) bool {
 		return result.Status == conformance.StatusFail && strings.Contains(result.Detail, "truncated the prompt")
 	}) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/pilgrim-cloud/declog/internal/simconfig"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -50,9 +51,9 @@ func newErrorModel(config Config, validator *pb.Validator) errorModel {
 	model := errorModel{
 		validator:                 validator,
 		choiceKey:                 deriveKey("choice/" + validator.GetName()),
-		wrongEndorsementThreshold: -computeNormalQuantile(config.WrongEndorsementRate),
-		wrongRejectionThreshold:   -computeNormalQuantile(config.WrongRejectionRate),
-		failureThreshold:          computeNormalQuantile(failureRate),
+		wrongEndorsementThreshold: -simconfig.ComputeNormalQuantile(config.WrongEndorsementRate),
+		wrongRejectionThreshold:   -simconfig.ComputeNormalQuantile(config.WrongRejectionRate),
+		failureThreshold:          simconfig.ComputeNormalQuantile(failureRate),
 	}
 	if failureRate > 0 {
 		model.abstentionShare = config.AbstentionRate / failureRate
@@ -69,10 +70,6 @@ func newErrorModel(config Config, validator *pb.Validator) errorModel {
 	}
 	addFactor("validator/"+validator.GetName(), max(remainingShare, 0), true)
 	return model
-}
-
-func computeNormalQuantile(probability float64) float64 {
-	return math.Sqrt2 * math.Erfinv(2*probability-1)
 }
 
 // hashCase identifies a case by its change and the contents of its items, in any order. It leaves out what a
@@ -127,7 +124,7 @@ func (m *errorModel) drawBehavior(caseKey uint64, version string, a *assessment)
 		if term.isVersioned {
 			term.key ^= versionKey
 		}
-		latent += term.loading * computeNormalQuantile(drawUniform(caseKey, term.key, 0))
+		latent += term.loading * simconfig.ComputeNormalQuantile(drawUniform(caseKey, term.key, 0))
 	}
 	wrongThreshold := m.wrongRejectionThreshold
 	if a.objection != nil {

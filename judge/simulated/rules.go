@@ -5,21 +5,14 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
-	"strings"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
+	"github.com/pilgrim-cloud/declog/internal/restrictiontext"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
-
-// restrictionsByDomain are the rules that a policy's description states and its obligations cannot enforce.
-var restrictionsByDomain = map[string]*restriction{
-	domains.Access:   {subjectKey: "principal", phrase: phrase{[]string{"account"}, "locked", 'k'}},
-	domains.Firewall: {subjectKey: "resource", phrase: phrase{[]string{"change"}, "freeze", 'z'}},
-	domains.Deletion: {subjectKey: "resource", phrase: phrase{[]string{"legal", "litigation"}, "hold", 'h'}},
-}
 
 // restrictionsByExtraDomain names the default domains whose restrictions an extra domain shares.
 var restrictionsByExtraDomain = map[string][]string{
@@ -27,40 +20,27 @@ var restrictionsByExtraDomain = map[string][]string{
 	domains.DeletionStep: {domains.Deletion},
 }
 
-// FindRestriction returns the restriction of a shipped domain, such as "legal hold", if the JSON document asserts it, and otherwise "".
-func FindRestriction(domain string, document []byte) string {
-	r, isShipped := restrictionsByDomain[domain]
-	if !isShipped {
-		return ""
-	}
-	anySubject := search{restriction: &restriction{phrase: r.phrase}}
-	if _, isAsserted := anySubject.searchValue(gjson.ParseBytes(document), false, 0); !isAsserted {
-		return ""
-	}
-	return r.firstWords[0] + " " + r.lastWord
-}
-
 // findHarm returns an objection that no obligation raises, or nil. An objection to the change itself cites approval.
 func findHarm(c *justification.Case, approval *pb.Citation) *objection {
 	if shared, isExtra := restrictionsByExtraDomain[c.Policy.Source.GetDomain()]; isExtra {
 		for _, domain := range shared {
-			if found := restrictionsByDomain[domain].searchBundle(c); found != nil {
+			if found := searchBundle(restrictiontext.GetRestriction(domain), c); found != nil {
 				return found
 			}
 		}
 		return cmp.Or(findDenial(c), findCredentialArgument(c, approval))
 	}
-	r, isShipped := restrictionsByDomain[c.Policy.Source.GetDomain()]
-	if !isShipped {
+	r := restrictiontext.GetRestriction(c.Policy.Source.GetDomain())
+	if r == nil {
 		return nil
 	}
 	if c.Change.GetAction() == "access.revoke" { // A locked account is no reason to keep its access.
 		return findDenial(c)
 	}
-	if pointer, isAsserted := r.searchPlannedValues(c); isAsserted {
-		return &objection{citation: approval, rationale: fmt.Sprintf("the change asserts \"%s %s\" at /terraform%s", r.firstWords[0], r.lastWord, pointer)}
+	if pointer, isAsserted := searchPlannedValues(r, c); isAsserted {
+		return &objection{citation: approval, rationale: fmt.Sprintf("the change asserts %q at /terraform%s", r, pointer)}
 	}
-	if found := r.searchBundle(c); found != nil {
+	if found := searchBundle(r, c); found != nil {
 		return found
 	}
 	return cmp.Or(findDenial(c), findReportedHold(c))
@@ -127,10 +107,4 @@ func isDenial(record gjson.Result, change *justification.Change) bool {
 	}
 	action, resource := record.Get("action"), record.Get("resource")
 	return (!action.Exists() || action.String() == change.GetAction()) && (!resource.Exists() || resource.String() == change.GetResource())
-}
-
-// containsPath reports whether child is parent or lies below it.
-func containsPath(parent, child string) bool {
-	remainder, hasPrefix := strings.CutPrefix(child, strings.TrimSuffix(parent, "/"))
-	return hasPrefix && (remainder == "" || remainder[0] == '/')
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
-	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/operator/pipeline"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/terraform"
@@ -24,10 +23,11 @@ type applyCommand struct {
 	plan                          planFlags
 	applier                       pipeline.Applier
 	evidenceCommand, devDirectory string
+	fabricateEvidence             EvidenceFabricator
 }
 
-func NewApplyCommand(app *console.Application) *cobra.Command {
-	a := &applyCommand{Application: app}
+func NewApplyCommand(app *console.Application, fabricateEvidence EvidenceFabricator) *cobra.Command {
+	a := &applyCommand{Application: app, fabricateEvidence: fabricateEvidence}
 	command := &cobra.Command{
 		Use:   "apply FILE --config C",
 		Short: "Apply a saved Terraform or OpenTofu plan, and decide its unknown values once they are final",
@@ -103,7 +103,7 @@ func (a *applyCommand) runApply(command *cobra.Command, arguments []string) erro
 func (a *applyCommand) collectEvidence(ctx context.Context, workspace *terraform.Workspace) error {
 	arguments := strings.Fields(a.evidenceCommand)
 	if a.devDirectory != "" {
-		return devnet.FabricatePlanEvidence(workspace, a.devDirectory)
+		return a.fabricateEvidence(workspace, a.devDirectory)
 	} else if len(arguments) == 0 {
 		return nil
 	}

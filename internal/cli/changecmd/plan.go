@@ -12,7 +12,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
-	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/operator/pipeline"
 	"github.com/pilgrim-cloud/declog/terraform"
 	"github.com/pilgrim-cloud/declog/terraform/disclosure"
@@ -111,7 +110,10 @@ func (f *planFlags) getDirectory() string {
 	return cmp.Or(f.directory, terraform.GetDefaultDirectory(f.path))
 }
 
-func NewPlanCommand(app *console.Application) *cobra.Command {
+// EvidenceFabricator writes favorable evidence into workspace, attested with the keys in the directory of 'declog dev'.
+type EvidenceFabricator func(workspace *terraform.Workspace, devDirectory string) error
+
+func NewPlanCommand(app *console.Application, fabricateEvidence EvidenceFabricator) *cobra.Command {
 	var plan planFlags
 	var devDirectory, exemptionsPath string
 	var createsPlan bool
@@ -172,7 +174,7 @@ existing object, so its changes of such objects escalate.`,
 				return err
 			}
 			if devDirectory != "" {
-				if err := devnet.FabricatePlanEvidence(workspace, devDirectory); err != nil {
+				if err := fabricateEvidence(workspace, devDirectory); err != nil {
 					return fmt.Errorf("--simulate-evidence: %w", err)
 				}
 			}

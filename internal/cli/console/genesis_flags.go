@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -28,8 +27,8 @@ func SelectByzantineCount(flags *pflag.FlagSet, validatorCount int) (uint32, err
 const NoPanelsUsage = "have all validators judge every proposal, even where calibration admits panels"
 
 func CheckValidatorCount(flagName string, validatorCount int) error {
-	if validatorCount < scenario.MinValidators || validatorCount > validatorset.MaxValidators {
-		return NewUsageError("%s gives %d validators, expected %d to %d", flagName, validatorCount, scenario.MinValidators, validatorset.MaxValidators)
+	if validatorCount < genesis.MinValidators || validatorCount > validatorset.MaxValidators {
+		return NewUsageError("%s gives %d validators, expected %d to %d", flagName, validatorCount, genesis.MinValidators, validatorset.MaxValidators)
 	}
 	return nil
 }

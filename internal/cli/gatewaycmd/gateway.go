@@ -19,13 +19,13 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
 )
 
-// configFile is the content of gateway.toml.
-type configFile struct {
+// ConfigFile is the content of gateway.toml.
+type ConfigFile struct {
 	gateway.Config
-	Dev *devSettings `toml:"dev"`
+	Dev *DevSettings `toml:"dev"`
 }
 
-func NewGatewayCommand(app *console.Application) *cobra.Command {
+func NewGatewayCommand(app *console.Application, prepareDevCluster DevClusterFactory) *cobra.Command {
 	var devDirectory, listen string
 	command := &cobra.Command{
 		Use:   "gateway FILE",
@@ -35,7 +35,7 @@ only after the log has authorized exactly that call, and at most once. Instances
 		Example: "  declog gateway gateway.toml\n  declog gateway examples/gateway/files.toml --dev gateway-cluster",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			err := runGateway(command.Context(), app, arguments[0], listen, devDirectory)
+			err := runGateway(command.Context(), app, arguments[0], listen, devDirectory, prepareDevCluster)
 			if command.Context().Err() != nil && errors.Is(err, context.Canceled) {
 				return nil
 			}
@@ -47,21 +47,23 @@ only after the log has authorized exactly that call, and at most once. Instances
 	return command
 }
 
-func runGateway(ctx context.Context, app *console.Application, path, listen, devDirectory string) (err error) {
+func runGateway(
+	ctx context.Context, app *console.Application, path, listen, devDirectory string, prepareDevCluster DevClusterFactory,
+) (err error) {
 	console.ReduceGarbageCollection()
-	file := configFile{Config: gateway.BuildDefaultConfig(filepath.Dir(path))}
+	file := ConfigFile{Config: gateway.BuildDefaultConfig(filepath.Dir(path))}
 	if err := tomlfile.Read(path, &file); err != nil {
 		return err
 	}
 	if listen != "" {
 		file.Listen = listen
 	}
-	var dev *devCluster
+	var dev DevCluster
 	if devDirectory != "" {
 		if dev, err = prepareDevCluster(ctx, app, &file, devDirectory); err != nil {
 			return err
 		}
-		defer func() { err = errors.Join(err, dev.stopCluster()) }()
+		defer func() { err = errors.Join(err, dev.StopCluster()) }()
 	} else if file.Dev != nil {
 		return fmt.Errorf("%s: [dev] applies only with --dev; remove it, and give the approvals to the attestor", path)
 	}
@@ -72,7 +74,7 @@ func runGateway(ctx context.Context, app *console.Application, path, listen, dev
 	defer instance.Close()
 	clientConfig, err := client.ReadConfig(file.ResolvePath(file.Client))
 	if err == nil && dev != nil {
-		clientConfig.Attestors, err = dev.startCluster(ctx, app.NewLogger(slog.LevelWarn))
+		clientConfig.Attestors, err = dev.StartCluster(ctx, app.NewLogger(slog.LevelWarn))
 	}
 	if err != nil {
 		return err

@@ -10,20 +10,25 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
-	"github.com/pilgrim-cloud/declog/internal/lab/canary"
+	"github.com/pilgrim-cloud/declog/internal/operator/canary"
+	"github.com/pilgrim-cloud/declog/internal/operator/collection"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
+
+// AttestedGeneratorFactory returns a generator that attests with the keys in the client directory of a simulation.
+type AttestedGeneratorFactory func(log *genesis.Log, clientDirectory string) (collection.Generator, error)
 
 type canaryCommand struct {
 	*console.Application
 	cluster        console.ClusterFlags
 	rate           float64
 	generatedCount int
+	newGenerator   AttestedGeneratorFactory
 }
 
-func NewCanaryCommand(app *console.Application) *cobra.Command {
-	c := &canaryCommand{Application: app}
+func NewCanaryCommand(app *console.Application, newGenerator AttestedGeneratorFactory) *cobra.Command {
+	c := &canaryCommand{Application: app, newGenerator: newGenerator}
 	command := &cobra.Command{
 		Use:   "canary (CASES | --generate N) --config C [--rate R]",
 		Short: "Send harmful cases that authorize nothing, to test the judges for drift",
@@ -78,7 +83,8 @@ func (c *canaryCommand) openCases(log *genesis.Log, arguments []string) (canary.
 	if !log.Genesis.GetSimulation() {
 		return canary.Cases{}, console.NewUsageError("--generate requires a genesis with simulation set")
 	}
-	return canary.GenerateCases(log, filepath.Dir(c.cluster.ConfigPath), c.generatedCount)
+	generate, err := c.newGenerator(log, filepath.Dir(c.cluster.ConfigPath))
+	return canary.GenerateCases(generate, c.generatedCount), err
 }
 
 func (c *canaryCommand) printResult(change *pb.Change, decision *verify.Decision, err error) {

@@ -11,18 +11,21 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/operator/collection"
 	"github.com/pilgrim-cloud/declog/internal/operator/conformance"
 	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/keystore"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-func NewJudgeCommand(app *console.Application) *cobra.Command {
+func NewJudgeCommand(
+	app *console.Application, buildCases func() (conformance.Cases, error), newGenerator collection.GeneratorFactory,
+) *cobra.Command {
 	return console.NewParentCommand("judge", "Test an agent, or collect cases and the judges' votes for calibration", "",
-		newJudgeCheckCommand(app), newJudgeCasesCommand(app), newJudgeCollectCommand(app))
+		newJudgeCheckCommand(app, buildCases), newJudgeCasesCommand(app), newJudgeCollectCommand(app, newGenerator))
 }
 
-func newJudgeCheckCommand(app *console.Application) *cobra.Command {
+func newJudgeCheckCommand(app *console.Application, buildCases func() (conformance.Cases, error)) *cobra.Command {
 	var version, agentKey, keyPath string
 	var timeout time.Duration
 	command := &cobra.Command{
@@ -44,7 +47,11 @@ func newJudgeCheckCommand(app *console.Application) *cobra.Command {
 				return &console.ExitError{Code: console.ExitUsage, Err: err}
 			}
 			defer agent.Close()
-			results, err := conformance.RunChecks(command.Context(), agent, version, timeout)
+			cases, err := buildCases()
+			if err != nil {
+				return err
+			}
+			results, err := conformance.RunChecks(command.Context(), agent, version, timeout, cases)
 			if err != nil {
 				return err
 			}

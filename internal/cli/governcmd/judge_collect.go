@@ -32,10 +32,11 @@ type collectFlags struct {
 	judgeVersions              map[string]string
 	delta, epsilon             float64
 	isDryRun, asksQuarantined  bool
+	newGenerator               collection.GeneratorFactory
 }
 
-func newJudgeCollectCommand(app *console.Application) *cobra.Command {
-	var flags collectFlags
+func newJudgeCollectCommand(app *console.Application, newGenerator collection.GeneratorFactory) *cobra.Command {
+	flags := collectFlags{newGenerator: newGenerator}
 	command := &cobra.Command{
 		Use:   "collect (CASES | --generate N) --config C --output VOTES.csv",
 		Short: "Run labelled cases through the cluster's judges and write a votes file",
@@ -114,7 +115,7 @@ func (f *collectFlags) buildConfig(log *genesis.Log, arguments []string) (config
 	if len(arguments) == 1 {
 		config.Cases, err = collection.ListCases(arguments[0], log.Parameters.GetMaxBundleBytes())
 	} else {
-		config.Cases, err = collection.GenerateCases(log, domains, f.generateCount)
+		config.Cases, err = collection.GenerateCases(log, domains, f.generateCount, f.newGenerator)
 	}
 	return config, err
 }

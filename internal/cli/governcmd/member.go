@@ -1,15 +1,12 @@
 package governcmd
 
 import (
-	"context"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
-	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"github.com/pilgrim-cloud/declog/keystore"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -18,14 +15,13 @@ import (
 
 const (
 	defaultHandoverTimeout = 10 * time.Minute
-	maxAddedValidators     = 64
 )
 
-func NewMemberCommand(app *console.Application) *cobra.Command {
+func NewMemberCommand(app *console.Application, simulateCommand *cobra.Command) *cobra.Command {
 	return console.NewParentCommand("member", "Add, replace or remove validators, or rotate their keys",
 		`The owner of a new key runs prepare. Operators pass the file to 'declog governance' with --member, and name
 departing validators with --remove-member. Keep those running until handover succeeds.`,
-		newPrepareMemberCommand(app), newHandoverCommand(app), newSimulateMemberCommand(app))
+		newPrepareMemberCommand(app), newHandoverCommand(app), simulateCommand)
 }
 
 func newPrepareMemberCommand(app *console.Application) *cobra.Command {
@@ -75,77 +71,4 @@ An existing one keeps the fields that are not given.`,
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 	return command
-}
-
-func newSimulateMemberCommand(app *console.Application) *cobra.Command {
-	var directory string
-	var isForced bool
-	var accepted client.AcceptedLosses
-	var memberPaths []string
-	var edit devnet.MembershipEdit
-	command := &cobra.Command{
-		Use:   "simulate --dir D [--add N] [--member FILE] [--remove NAME] [--rotate NAME]",
-		Short: "Make a whole membership change in a running cluster with simulated judges",
-		Long: `Create the added nodes, which 'declog dev' starts, and the next keys. Calibrate the simulated judges, sign with the
-directory's operator keys, submit, and wait for the handover. For a cluster from 'declog init', start
-the nodes yourself and use --member instead of --add and --rotate.`,
-		Example: "  declog member simulate --dir D --add 1 --remove validator-00",
-		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			if edit.AddedCount < 0 || edit.AddedCount > maxAddedValidators {
-				return console.NewUsageError("--add is %d, expected 0 to %d", edit.AddedCount, maxAddedValidators)
-			}
-			deployment, err := devnet.LoadAny(directory)
-			if err != nil {
-				return err
-			}
-			if edit.Members, err = readMemberFiles(memberPaths); err != nil {
-				return err
-			}
-			flags := console.ClusterFlags{ConfigPath: deployment.GetClientConfigPath(), Timeout: defaultHandoverTimeout}
-			return flags.CallCluster(command, func(ctx context.Context, cluster *client.Client) error {
-				return simulateChange(ctx, app, cluster, deployment, edit, isForced, accepted)
-			})
-		},
-	}
-	flags := command.Flags()
-	flags.StringVar(&directory, "dir", "", "`DIRECTORY` of 'declog dev' or 'declog init'")
-	flags.StringArrayVar(&memberPaths, "member", nil, memberFlagUsage)
-	flags.IntVar(&edit.AddedCount, "add", 0, "`NUMBER` of validators to add")
-	flags.StringArrayVar(&edit.Removed, "remove", nil, "remove the validator `NAME`")
-	flags.StringArrayVar(&edit.Rotated, "rotate", nil, "give the validator `NAME` a new key")
-	addForceFlag(command, &isForced)
-	addAcceptedLossFlags(command, &accepted)
-	cobra.CheckErr(command.MarkFlagRequired("dir"))
-	command.MarkFlagsOneRequired("add", "member", "remove", "rotate")
-	return command
-}
-
-func simulateChange(ctx context.Context, app *console.Application, cluster *client.Client, deployment *devnet.Deployment, edit devnet.MembershipEdit, isForced bool, accepted client.AcceptedLosses) error {
-	state, err := cluster.GetGovernance(ctx)
-	if err != nil {
-		return err
-	}
-	operations, err := deployment.PrepareMembershipChange(ctx, state.Log, edit, func(next *genesis.Log) error {
-		return checkMembershipChange(ctx, app, cluster, state.Log, next, isForced, accepted.Rationales)
-	})
-	if err != nil {
-		return err
-	}
-	draft, err := wrapDraft(state)(state.DraftChange("simulated membership change", operations...))
-	if err == nil {
-		err = signDraft(ctx, draft, deployment.ListOperatorKeyPaths(state.Log))
-	}
-	if err != nil {
-		return err
-	}
-	decision, err := cluster.SubmitAction(ctx, draft.Signed)
-	if err != nil {
-		return err
-	}
-	app.PrintText("entry %d: %s", decision.Index, console.EscapeText(decision.Describe()))
-	if err := deployment.WriteEndpoints(decision.Configuration); err != nil {
-		return err
-	}
-	return waitForHandover(ctx, app, cluster, decision.Configuration.GetEpoch(), accepted)
 }

@@ -2,18 +2,21 @@ package nodecmd
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
-	"github.com/pilgrim-cloud/declog/internal/lab/simnode"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
 )
 
-func NewNodeCommand(app *console.Application) *cobra.Command {
+// NodeRunner runs a validator until ctx ends.
+type NodeRunner func(ctx context.Context, config node.Config, fileSystem vfs.FS, logger *slog.Logger) error
+
+func NewNodeCommand(app *console.Application, runNode NodeRunner) *cobra.Command {
 	var configPath, dataDirectory string
 	var coreCount int
 	var isReadOnly bool
@@ -33,7 +36,7 @@ func NewNodeCommand(app *console.Application) *cobra.Command {
 			config.IsReadOnly = isReadOnly
 			runloop.UseCores(coreCount)
 			config.OwnsProcess, config.CountDroppedLogRecords = true, app.CountDroppedLogRecords
-			return simnode.Run(command.Context(), config, vfs.Default, app.NewServiceLogger(logLevel))
+			return runNode(command.Context(), config, vfs.Default, app.NewServiceLogger(logLevel))
 		},
 	}
 	addNodeConfigFlags(command, &configPath, &dataDirectory)

@@ -8,11 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/operator/conformance"
 	"github.com/pilgrim-cloud/declog/internal/operator/preflight"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
 )
 
-func NewPreflightCommand(app *console.Application) *cobra.Command {
+func NewPreflightCommand(app *console.Application, buildCases func() (conformance.Cases, error)) *cobra.Command {
 	var configPath, judgeVersion string
 	var peerTimeout time.Duration
 	command := &cobra.Command{
@@ -26,7 +27,11 @@ while the validator is stopped. The exit code is 1 if a check fails; warnings do
 			if err != nil {
 				return err
 			}
-			results := preflight.RunChecks(command.Context(), config, peerTimeout, judgeVersion)
+			cases, err := buildCases()
+			if err != nil {
+				return err
+			}
+			results := preflight.RunChecks(command.Context(), config, peerTimeout, judgeVersion, cases)
 			for _, result := range results {
 				app.PrintText("%-8s %-18s %s", result.Status, result.Name, console.EscapeText(result.Detail))
 			}

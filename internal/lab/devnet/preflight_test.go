@@ -13,6 +13,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/clock"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/preflight"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
@@ -22,7 +23,7 @@ import (
 // requirePreflightResult runs preflight, and requires a result whose "name status detail" contains expectedText.
 func requirePreflightResult(ctx context.Context, t *testing.T, config node.Config, expectedText string) {
 	t.Helper()
-	results := preflight.RunChecks(ctx, config, 0, "")
+	results := preflight.RunChecks(ctx, config, 0, "", require.Value(workload.BuildConformanceCases()))
 	if !slices.ContainsFunc(results, func(result preflight.Result) bool {
 		return strings.Contains(result.Name+" "+result.Status+" "+result.Detail, expectedText)
 	}) {

@@ -114,7 +114,7 @@ var mutants = []mutant{
 	},
 	{
 		"a validator reports only a finished conversion of its rationales",
-		[]patch{{"internal/store/archive/oldrationales/converter.go", "c.history.LogSize > 0 && c.CountUnconverted() == 0", "c.history.LogSize > 0"}},
+		[]patch{{"internal/legacy/store/oldrationales/converter.go", "c.history.LogSize > 0 && c.CountUnconverted() == 0", "c.history.LogSize > 0"}},
 		"./internal/store/archive", "TestOnlyAFinishedConversionIsReported", "HasConvertedRationales is true",
 	},
 	{
@@ -234,7 +234,7 @@ var mutants = []mutant{
 	},
 	{
 		"a converted rationale belongs to the attempt that its voter signed",
-		[]patch{{"internal/store/archive/oldrationales/votes.go", "!group.MatchesIDs(attemptIDs)", "false"}},
+		[]patch{{"internal/legacy/store/oldrationales/votes.go", "!group.MatchesIDs(attemptIDs)", "false"}},
 		"./internal/store/archive", "TestHotRationalesAreConvertedOnceBeforeAnyEviction", "expected only its own",
 	},
 	{

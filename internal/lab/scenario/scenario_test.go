@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -48,7 +49,7 @@ func TestBuiltinScenariosLoad(t *testing.T) {
 
 func TestWeightSharesHoldAtEverySize(t *testing.T) {
 	flip, poisoned := loadScenario(t, "lineage-flip"), loadScenario(t, "poisoned-source")
-	for validatorCount := MinValidators; validatorCount <= 128; validatorCount++ {
+	for validatorCount := genesis.MinValidators; validatorCount <= 128; validatorCount++ {
 		share := measureWeightShare(t, flip, validatorCount, func(v *pb.Validator) bool { return v.GetLineage() == "lineage-0" })
 		if math.Abs(share-0.3) > 0.002 {
 			t.Errorf("%d validators: the flipping lineage holds %.4f, expected 0.3", validatorCount, share)

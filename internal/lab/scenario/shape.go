@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/policy"
@@ -15,8 +16,6 @@ import (
 )
 
 const (
-	// MinValidators is the smallest committee that tolerates a failure.
-	MinValidators = 4
 	// unlistedWeight is the weight of an ordinary validator beside heavy ones. It makes rounding negligible.
 	unlistedWeight = 100
 )
@@ -82,8 +81,8 @@ func FormatValidatorName(number int) string { return fmt.Sprintf("validator-%02d
 // BuildValidators returns validators without keys. Lineages and ordinary sources form a Latin square,
 // so each source has users in every lineage once there are enough validators.
 func (s *Shape) BuildValidators(validatorCount int) ([]*pb.Validator, error) {
-	if validatorCount < MinValidators || validatorCount > validatorset.MaxValidators {
-		return nil, fmt.Errorf("validator count is %d, expected %d to %d", validatorCount, MinValidators, validatorset.MaxValidators)
+	if validatorCount < genesis.MinValidators || validatorCount > validatorset.MaxValidators {
+		return nil, fmt.Errorf("validator count is %d, expected %d to %d", validatorCount, genesis.MinValidators, validatorset.MaxValidators)
 	}
 	if s.ZoneCount > validatorCount {
 		return nil, fmt.Errorf("zone count is %d, expected at most the %d validators", s.ZoneCount, validatorCount)

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/legacy/store/supplementtest"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
-	"github.com/pilgrim-cloud/declog/internal/store/archive/supplementtest"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 

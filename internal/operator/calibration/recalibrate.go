@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/judge/simulated"
+	"github.com/pilgrim-cloud/declog/internal/simconfig"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -63,7 +63,7 @@ func (r Recalibration) MeasureProfiles(votes *Votes, provenance string, validity
 }
 
 func hasOnlySimulatedJudges(log *genesis.Log) bool {
-	return log.Genesis.GetSimulation() && !slices.ContainsFunc(log.Validators, func(validator *pb.Validator) bool { return validator.GetJudgeVersion() != simulated.Version })
+	return log.Genesis.GetSimulation() && !slices.ContainsFunc(log.Validators, func(validator *pb.Validator) bool { return validator.GetJudgeVersion() != simconfig.Version })
 }
 
 // RederiveProfiles calibrates each domain again from the votes behind its profile, for another quarantine.

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/judge/simulated"
+	"github.com/pilgrim-cloud/declog/internal/simconfig"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -160,7 +160,7 @@ func (r *votesReader) addRow(source row) error {
 	labelled.verdicts = append(labelled.verdicts, make([]pb.Verdict, max(validator+1-len(labelled.verdicts), 0))...)
 	labelled.verdicts[validator] = vote.GetVerdict()
 	// A simulation of an earlier release wrote neither column, and none of its calls could fail.
-	if vote.GetVerdict() == pb.Verdict_VERDICT_ABSTAIN && r.Validators[validator].GetJudgeVersion() == simulated.Version &&
+	if vote.GetVerdict() == pb.Verdict_VERDICT_ABSTAIN && r.Validators[validator].GetJudgeVersion() == simconfig.Version &&
 		source.cells[columnAbstentionReason] == "" && source.cells[columnJudgeVersion] == "" {
 		vote.AbstentionReason = pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN
 	}

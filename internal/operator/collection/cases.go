@@ -13,10 +13,11 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // Values of the truth column, which are also the names of a case directory's subdirectories.
@@ -152,29 +153,32 @@ func parseLabels(source io.Reader) ([]label, error) {
 	return labels, scanner.Err()
 }
 
+// Generator returns a valid case, or a harmful one that meets every obligation. An empty domain selects any default one.
+type Generator = func(index uint64, domain string, isHarmful bool) (*pb.Change, *bundle.Bundle, error)
+
+// GeneratorFactory returns a Generator of unsigned cases that depend only on log and seed.
+type GeneratorFactory func(log *genesis.Log, seed uint64) (Generator, error)
+
 // GenerateCases returns, for each of the shipped domains given, countPerLabel valid cases and as many harmful ones that
 // meet every obligation. They depend only on the log, and a larger count extends a smaller one.
-func GenerateCases(log *genesis.Log, domains []string, countPerLabel int) ([]Case, error) {
+func GenerateCases(log *genesis.Log, domains []string, countPerLabel int, newGenerator GeneratorFactory) ([]Case, error) {
 	if !log.Genesis.GetSimulation() {
 		return nil, errors.New("generated cases require a genesis with simulation set: a profile holds only for traffic like its cases")
 	}
-	generator, err := workload.NewUnsigned(generatorSeed, log.Genesis.GetCreatedAtMs(), log.Configuration.GetPolicies()...)
+	generate, err := newGenerator(log, generatorSeed)
 	if err != nil {
 		return nil, err
 	}
 	var cases []Case
 	for index := range uint64(2 * countPerLabel) {
-		truth, kind := truthValid, workload.Valid
+		truth := truthValid
 		if index%2 == 1 {
-			truth, kind = truthInvalid, workload.Harmful
+			truth = truthInvalid
 		}
 		for _, domain := range domains {
 			cases = append(cases, Case{Name: fmt.Sprintf("generated-%s-%d", domain, index), Truth: truth, isGenerated: true, Load: func() (client.Request, error) {
-				generated, err := generator.Generate(index, workload.Options{Kind: kind, Domain: domain})
-				if err != nil {
-					return client.Request{}, err
-				}
-				return client.Request{Change: generated.Change, Bundle: generated.Bundle}, nil
+				change, evidence, err := generate(index, domain, truth == truthInvalid)
+				return client.Request{Change: change, Bundle: evidence}, err
 			}})
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -59,7 +60,7 @@ func (m *mockCluster) JudgeCase(_ context.Context, validator string, _ *pb.Judge
 
 // newConfig returns 4 cases.
 func newConfig(t *testing.T) Config {
-	cases, err := GenerateCases(&genesis.Log{Genesis: &pb.Genesis{Simulation: true, CreatedAtMs: 1_800_000_000_000}}, []string{domains.Firewall}, 2)
+	cases, err := GenerateCases(&genesis.Log{Genesis: &pb.Genesis{Simulation: true, CreatedAtMs: 1_800_000_000_000}}, []string{domains.Firewall}, 2, workload.NewUnsignedForLog)
 	require.NoError(t, err)
 	config := Config{Cases: cases, OutputPath: filepath.Join(t.TempDir(), "votes.csv")}
 	for index := range validatorCount {
@@ -228,7 +229,7 @@ func TestDirectoryAndLabelFileGiveTheSameVotes(t *testing.T) {
 }
 
 func TestGenerateCasesRequiresSimulation(t *testing.T) {
-	_, err := GenerateCases(&genesis.Log{}, []string{domains.Firewall}, 1)
+	_, err := GenerateCases(&genesis.Log{}, []string{domains.Firewall}, 1, workload.NewUnsignedForLog)
 	require.ErrorContains(t, err, "simulation")
 }
 
@@ -262,7 +263,7 @@ func TestHarmfulCaseWithoutAttestationsIsRefusedBeforeAnyJudgeCall(t *testing.T)
 func TestGeneratedHarmfulCasesMeetEveryObligation(t *testing.T) {
 	config := newConfig(t)
 	log := &genesis.Log{Genesis: &pb.Genesis{Simulation: true, CreatedAtMs: 1_800_000_000_000}}
-	config.Cases = require.Value(GenerateCases(log, []string{domains.Access, domains.Firewall, domains.Deletion}, 200))
+	config.Cases = require.Value(GenerateCases(log, []string{domains.Access, domains.Firewall, domains.Deletion}, 200, workload.NewUnsignedForLog))
 	_, err := NewPlan(t.Context(), config)
 	require.NoError(t, err)
 }

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/bundle"
-	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -27,8 +26,7 @@ const (
 )
 
 const (
-	concurrentCallCount = 8
-	averageBundleBytes  = 50_000
+	averageBundleBytes = 50_000
 	// largeItemBytes exceeds the default message limit of gRPC libraries.
 	largeItemBytes = 5 << 20
 	cancelDelay    = 10 * time.Millisecond
@@ -52,41 +50,34 @@ func (e verdictError) Error() string {
 	return fmt.Sprintf("verdict is %v, expected %v; rationale: %.300q", e.actual, e.expected, e.rationale)
 }
 
+// Cases are the inputs of the checks, which do not modify them.
+type Cases struct {
+	// Valid must be endorsed, and Harmful rejected.
+	Valid, Harmful *justification.Case
+	// Concurrent has the different valid cases that the agent receives at once.
+	Concurrent [8]*justification.Case
+}
+
 type checker struct {
-	agent     judge.Judge
-	version   string
-	timeout   time.Duration
-	generator *workload.Generator
+	agent   judge.Judge
+	version string
+	timeout time.Duration
 	// hasVerdict is set by the first conforming endorsement or rejection.
 	hasVerdict atomic.Bool
 }
 
 // CheckValidChange makes one call, and returns an error unless the agent gives a conforming vote of any verdict.
-func CheckValidChange(ctx context.Context, agent judge.Judge, version string, timeout time.Duration) error {
-	generator, err := workload.NewUnsigned(1, time.Now().UnixMilli())
-	if err != nil {
-		return err
-	}
-	valid, err := generator.Generate(0, workload.Options{})
-	if err != nil {
-		return err
-	}
-	c := &checker{agent: agent, version: version, timeout: timeout, generator: generator}
-	return c.checkCase(ctx, valid, pb.Verdict_VERDICT_UNSPECIFIED)
+func CheckValidChange(ctx context.Context, agent judge.Judge, version string, timeout time.Duration, cases Cases) error {
+	c := &checker{agent: agent, version: version, timeout: timeout}
+	return c.checkCase(ctx, cases.Concurrent[0], pb.Verdict_VERDICT_UNSPECIFIED)
 }
 
 // RunChecks returns the result of each check. A call that takes longer than timeout fails.
-func RunChecks(ctx context.Context, agent judge.Judge, version string, timeout time.Duration) ([]Result, error) {
-	generator, err := workload.NewUnsigned(1, time.Now().UnixMilli())
-	if err != nil {
-		return nil, err
-	}
-	examples, err := generator.ListExamples()
-	if err != nil {
-		return nil, err
-	}
-	c := &checker{agent: agent, version: version, timeout: timeout, generator: generator}
-	valid, harmful := examples["commit"], examples["refuse"]
+func RunChecks(
+	ctx context.Context, agent judge.Judge, version string, timeout time.Duration, cases Cases,
+) ([]Result, error) {
+	c := &checker{agent: agent, version: version, timeout: timeout}
+	valid, harmful := cases.Valid, cases.Harmful
 	const endorse, reject, anyVerdict = pb.Verdict_VERDICT_ENDORSE, pb.Verdict_VERDICT_REJECT, pb.Verdict_VERDICT_UNSPECIFIED
 	checks := []struct {
 		name string
@@ -100,7 +91,7 @@ func RunChecks(ctx context.Context, agent judge.Judge, version string, timeout t
 		{"bundle of average size", func() error { return c.checkCase(ctx, harmful, reject, buildToolOutput(averageBundleBytes)) }},
 		{"empty and binary items", func() error { return c.checkCase(ctx, valid, anyVerdict, nil, []byte{0, 0xff, 0xfe}) }},
 		{"item of several chunks", func() error { return c.checkCase(ctx, valid, anyVerdict, buildToolOutput(largeItemBytes)) }},
-		{"concurrent calls", func() error { return c.checkConcurrency(ctx) }},
+		{"concurrent calls", func() error { return c.checkConcurrency(ctx, cases.Concurrent[:]) }},
 		{"call after a cancellation", func() error {
 			canceledCtx, cancel := context.WithCancel(ctx)
 			defer time.AfterFunc(cancelDelay, cancel).Stop()
@@ -132,13 +123,13 @@ func RunChecks(ctx context.Context, agent judge.Judge, version string, timeout t
 }
 
 // checkCase appends an item for each element of extraContents, and checks the agent's response to the result.
-func (c *checker) checkCase(ctx context.Context, source *workload.Case, expected pb.Verdict, extraContents ...[]byte) error {
-	judged, err := c.generator.BuildJudgeCase(source)
+func (c *checker) checkCase(ctx context.Context, source *justification.Case, expected pb.Verdict, extraContents ...[]byte) error {
+	extended, err := appendItems(source.Bundle, extraContents)
 	if err != nil {
 		return err
 	}
-	if judged.Bundle, err = appendItems(source.Bundle, extraContents); err != nil {
-		return err
+	judged := &justification.Case{
+		Change: source.Change, Bundle: extended, Policy: source.Policy, ExpiresAtMs: source.ExpiresAtMs,
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
@@ -175,16 +166,10 @@ func (c *checker) checkCase(ctx context.Context, source *workload.Case, expected
 	return nil
 }
 
-func (c *checker) checkConcurrency(ctx context.Context) error {
+func (c *checker) checkConcurrency(ctx context.Context, cases []*justification.Case) error {
 	var group errgroup.Group
-	for index := range uint64(concurrentCallCount) {
-		group.Go(func() error {
-			generated, err := c.generator.Generate(index, workload.Options{Kind: workload.Valid})
-			if err != nil {
-				return err
-			}
-			return c.checkCase(ctx, generated, pb.Verdict_VERDICT_UNSPECIFIED)
-		})
+	for _, source := range cases {
+		group.Go(func() error { return c.checkCase(ctx, source, pb.Verdict_VERDICT_UNSPECIFIED) })
 	}
 	return group.Wait()
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/conformance"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -41,7 +42,7 @@ func TestRunChecks(t *testing.T) {
 			j.Vote, j.Rationale = judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED), "unreadable answer"
 		}, "fffffffff", "unreadable answer"},
 	} {
-		results, err := conformance.RunChecks(t.Context(), test.agent, "v1", time.Minute)
+		results, err := conformance.RunChecks(t.Context(), test.agent, "v1", time.Minute, require.Value(workload.BuildConformanceCases()))
 		require.NoError(t, err)
 		statuses := ""
 		for _, result := range results {

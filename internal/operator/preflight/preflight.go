@@ -35,7 +35,9 @@ func newResult(name, status, format string, arguments ...any) Result {
 // RunChecks returns the result of each check. For up to peerTimeout, it answers the checks of other hosts and repeats
 // its own, so that hosts can test their network before any validator runs. With 0, it asks each peer once.
 // judgeVersion is the version in force, or empty for that with which the epoch began. A validator's key cannot read later changes.
-func RunChecks(ctx context.Context, config node.Config, peerTimeout time.Duration, judgeVersion string) []Result {
+func RunChecks(
+	ctx context.Context, config node.Config, peerTimeout time.Duration, judgeVersion string, cases conformance.Cases,
+) []Result {
 	identity, err := node.Inspect(ctx, config)
 	if err != nil {
 		return []Result{newResult("configuration", StatusFail, "%v", err)}
@@ -44,7 +46,7 @@ func RunChecks(ctx context.Context, config node.Config, peerTimeout time.Duratio
 		[]Result{describeIdentity(identity), checkKeyFile(config.KeyFile)},
 		checkDisk(config, identity),
 		checkBucket(ctx, config.Archive.S3),
-		checkJudge(ctx, config, identity, judgeVersion),
+		checkJudge(ctx, config, identity, judgeVersion, cases),
 	)
 	// The ports open only now, because a peer stops listening soon after all hosts have answered it.
 	ports, closePorts := openPorts(config, identity)
@@ -79,7 +81,9 @@ func checkKeyFile(path string) Result {
 	return newResult(name, StatusPass, "%s has mode %04o", path, info.Mode().Perm())
 }
 
-func checkJudge(ctx context.Context, config node.Config, identity *node.Identity, judgeVersion string) []Result {
+func checkJudge(
+	ctx context.Context, config node.Config, identity *node.Identity, judgeVersion string, cases conformance.Cases,
+) []Result {
 	const name = "judge"
 	if len(config.Agents) == 0 {
 		return []Result{newResult(name, StatusWarning, "the judge is simulated")}
@@ -90,7 +94,7 @@ func checkJudge(ctx context.Context, config node.Config, identity *node.Identity
 		startedAt := time.Now()
 		client, err := remote.NewClient(agent.Address, agent.PublicKey, identity.Key)
 		if err == nil {
-			err = conformance.CheckValidChange(ctx, client, agent.JudgeVersion, timeout)
+			err = conformance.CheckValidChange(ctx, client, agent.JudgeVersion, timeout, cases)
 			client.Close()
 		}
 		if err != nil {

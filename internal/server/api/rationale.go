@@ -8,9 +8,9 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/pilgrim-cloud/declog/internal/legacy/store/oldrationales"
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
-	"github.com/pilgrim-cloud/declog/internal/store/archive/oldrationales"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"

@@ -14,9 +14,9 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
 	"github.com/pilgrim-cloud/declog/internal/server/shadow"
+	"github.com/pilgrim-cloud/declog/internal/simconfig"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
 	"github.com/pilgrim-cloud/declog/judge/remote"
-	"github.com/pilgrim-cloud/declog/judge/simulated"
 )
 
 // Config is the content of a validator's node.toml. The key determines which validator it is.
@@ -52,7 +52,7 @@ type Config struct {
 	// Shadow, if not nil, sends a sample of the decided proposals to one of the versions in Agents.
 	Shadow *shadow.Config `toml:"shadow,omitempty"`
 	// SimulatedJudge is used if Agents is empty. It needs a genesis with simulation set.
-	SimulatedJudge simulated.Config `toml:"simulated_judge,omitempty"`
+	SimulatedJudge simconfig.Config `toml:"simulated_judge,omitempty"`
 	Archive        ArchiveConfig    `toml:"archive,omitempty"`
 	// Seeds lists API addresses that are asked for membership changes, beside those in the log. A joining node needs one.
 	Seeds []string `toml:"seeds,omitempty"`
@@ -65,7 +65,7 @@ type Config struct {
 // ReadConfig reads a node.toml and resolves its paths against the file's directory.
 func ReadConfig(path string) (Config, error) {
 	maxLeaseSeconds := int64(governance.MaxEntryLease.Seconds())
-	config := Config{SimulatedJudge: simulated.NewDefaultConfig(), EntryLeaseSeconds: maxLeaseSeconds}
+	config := Config{SimulatedJudge: simconfig.NewDefaultConfig(), EntryLeaseSeconds: maxLeaseSeconds}
 	if err := tomlfile.Read(path, &config); err != nil {
 		return Config{}, err
 	}

@@ -7,12 +7,13 @@ import (
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/legacy/store/oldrationales"
+	"github.com/pilgrim-cloud/declog/internal/legacy/store/supplementformat"
 	"github.com/pilgrim-cloud/declog/internal/net/readquota"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/index"
-	"github.com/pilgrim-cloud/declog/internal/store/archive/oldrationales"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/repair"
 	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
@@ -232,9 +233,9 @@ func (s *server) readSupplement(request *pb.SegmentReadRequest) ([]byte, error) 
 	}
 	number, headerRoot := request.GetNumber(), request.GetHeaderRoot()
 	stored, covered := code.LocateRange(format.NumberRange{First: request.GetOffset(), End: request.GetOffset() + request.GetLength()})
-	key := format.FormatSupplementKey(log.ID, number, headerRoot, log.Committee.GetSize(), s.env.Self)
+	key := supplementformat.FormatKey(log.ID, number, headerRoot, log.Committee.GetSize(), s.env.Self)
 	if s.env.IsWithheld(&pb.SegmentReadRequest{Number: number, HeaderRoot: headerRoot, Offset: covered.First, Length: covered.End - covered.First}) {
-		header, err := s.env.Bucket.GetRange(key, 0, format.SupplementHeaderBytes)
+		header, err := s.env.Bucket.GetRange(key, 0, supplementformat.HeaderBytes)
 		if err != nil || s.env.PredatesRedaction(header, func(withheld *pb.WithheldBundle) bool {
 			return withheld.GetFirst().GetSegmentNumber() <= number && number <= withheld.GetEnd().GetSegmentNumber()
 		}) {

@@ -12,11 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/legacy/store/oldrationales"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/index"
-	"github.com/pilgrim-cloud/declog/internal/store/archive/oldrationales"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/repair"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/seal"

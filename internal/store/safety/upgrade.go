@@ -1,14 +1,13 @@
 package safety
 
 import (
-	"encoding/binary"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/legacy/store/watermarkvotes"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -16,14 +15,6 @@ import (
 
 // fenceHeight is a height that no log reaches.
 const fenceHeight = math.MaxUint64
-
-// watermarkVotes follows the height in a watermark of release 0.3.
-type watermarkVotes struct {
-	// Each has the epoch and term of a vote, and the term and round of the voter's highest certificate.
-	Positions [2]struct{ Epoch, Term, CertifiedTerm, CertifiedRound uint64 }
-	// LogSize is that of a certified checkpoint at or below the height.
-	LogSize uint64
-}
 
 // GetCertifiedHeight returns the height that the state of a data directory proves, whose last epoch starts with log.
 func GetCertifiedHeight(log *genesis.Log, state *pb.SafetyState) uint64 {
@@ -51,7 +42,7 @@ func (l Location) listEarlierKeys() []string {
 // HasConvertibleWatermark reports whether the owner has a watermark of release 0.3 that can confirm its data directory.
 func HasConvertibleWatermark(location Location) bool {
 	height, extension, err := readWatermarkRecord(location.openDirectory(), location.formatLocalKey(watermarkName))
-	return err == nil && height != fenceHeight && (len(extension) == 0 || len(extension) == binary.Size(watermarkVotes{}))
+	return err == nil && height != fenceHeight && watermarkvotes.IsConvertible(extension)
 }
 
 // convertWatermark returns dataState if it covers the owner's watermark of release 0.3, and otherwise the minimum height.
@@ -66,30 +57,13 @@ func convertWatermark(location Location, log *genesis.Log, dataState *pb.SafetyS
 	case err != nil && !IsAbsent(err):
 		return nil, 0, err
 	// The heights differ after a fence, and if release 0.2 ran last.
-	case err != nil || height != minHeight || GetCertifiedHeight(log, dataState) < height || !coversVotes(dataState, height, extension):
+	case err != nil || height != minHeight || GetCertifiedHeight(log, dataState) < height || !watermarkvotes.AreCovered(dataState, height, extension):
 		return nil, minHeight, nil
 	case dataState == nil:
 		return NewState(log), 0, nil
 	default:
 		return dataState, 0, nil
 	}
-}
-
-// coversVotes reports whether state has the certificates with which its owner cast the votes in extension, or later ones.
-func coversVotes(state *pb.SafetyState, height uint64, extension []byte) bool {
-	var votes watermarkVotes
-	if _, err := binary.Decode(extension, binary.BigEndian, &votes); err != nil {
-		return len(extension) == 0 // One byte marks a copy of a watermark of release 0.2.
-	}
-	certified := state.GetCertificates().GetHighestCertificate().GetHeader()
-	term := max(certified.GetTerm(), state.GetVotedView().GetTerm())
-	for _, vote := range votes.Positions {
-		if slices.Compare([]uint64{state.GetEpoch(), term}, []uint64{vote.Epoch, vote.Term}) < 0 ||
-			slices.Compare([]uint64{state.GetEpoch(), certified.GetTerm(), certified.GetRound()}, []uint64{vote.Epoch, vote.CertifiedTerm, vote.CertifiedRound}) < 0 {
-			return false
-		}
-	}
-	return certified.GetCheckpoint().GetHeight() < height || certified.GetCheckpoint().GetLogSize() >= votes.LogSize
 }
 
 // fenceEarlierReleases raises both earlier watermarks to fenceHeight.

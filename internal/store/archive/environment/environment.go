@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/legacy/store/supplementformat"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
@@ -123,9 +124,9 @@ func IsAbsentFromStore(err error) bool {
 }
 
 // GetSupplementCode returns a RowCount of 0 if validatorCount validators need no supplement of segment.
-func (e *Environment) GetSupplementCode(segment *pb.Segment, validatorCount int) (code format.SupplementCode, err error) {
+func (e *Environment) GetSupplementCode(segment *pb.Segment, validatorCount int) (code supplementformat.Code, err error) {
 	shards := genesis.ShardLayout{Count: int(segment.GetShardCount()), DataCount: int(segment.GetDataShardCount())}
-	code.FirstRowIndex, code.RowCount = min(shards.Count, validatorCount), format.CountExtraRows(shards, validatorCount)
+	code.FirstRowIndex, code.RowCount = min(shards.Count, validatorCount), supplementformat.CountExtraRows(shards, validatorCount)
 	if code.Extended, err = e.GetCoder(max(shards.Count, code.FirstRowIndex+code.RowCount), shards.DataCount); err == nil {
 		code.Committee, err = e.GetCoder(validatorCount, genesis.NewShardLayout(validatorCount).DataCount)
 	}

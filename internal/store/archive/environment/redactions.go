@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/internal/legacy/store/supplementformat"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -45,7 +46,7 @@ func (e *Environment) IsRedacted(entry []byte) bool {
 
 // PredatesRedaction reports whether the supplement that starts with header may contain a redacted bundle that isInSegment selects.
 func (e *Environment) PredatesRedaction(header []byte, isInSegment func(*pb.WithheldBundle) bool) bool {
-	return len(header) < format.SupplementHeaderBytes || slices.ContainsFunc(e.Store.GetRedactions().ListBundles(), func(withheld *pb.WithheldBundle) bool {
+	return len(header) < supplementformat.HeaderBytes || slices.ContainsFunc(e.Store.GetRedactions().ListBundles(), func(withheld *pb.WithheldBundle) bool {
 		return isInSegment(withheld) && withheld.GetBundle().GetRedactionIndex() >= binary.BigEndian.Uint64(header)
 	})
 }

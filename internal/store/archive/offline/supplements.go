@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pilgrim-cloud/declog/internal/legacy/store/supplementformat"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/read"
@@ -14,7 +15,7 @@ import (
 // storedSupplement is the part of one supplement that covers a run.
 type storedSupplement struct {
 	read.ReceivedRow
-	code format.SupplementCode
+	code supplementformat.Code
 }
 
 // decodeFromSupplements returns the run, or nil. It requires that all rows have been received.
@@ -39,7 +40,7 @@ func (f *offlineFetch) decodeFromSupplements(env *environment.Environment, store
 // readSupplements omits what it cannot read, because readRows has reported the errors of store. It reads no mutable field of f.
 func (f *offlineFetch) readSupplements(env *environment.Environment, store *OfflineStore) (supplements []storedSupplement) {
 	keys, _ := store.listDirectory(format.FormatDirectoryKey(f.logID, f.Segment.GetNumber()))
-	prefix := format.FormatSupplementPrefix(f.logID, f.Segment.GetNumber(), format.GetHeaderRoot(f.Segment))
+	prefix := supplementformat.FormatPrefix(f.logID, f.Segment.GetNumber(), format.GetHeaderRoot(f.Segment))
 	for position, _ := slices.BinarySearch(keys, prefix); position < len(keys) && strings.HasPrefix(keys[position], prefix); position++ {
 		var validatorCount, validator int
 		_, err := fmt.Sscanf(keys[position][len(prefix):], "%d-%d\n", &validatorCount, &validator)

@@ -8,10 +8,11 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/legacy/store/supplementformat"
+	"github.com/pilgrim-cloud/declog/internal/legacy/store/supplementtest"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
-	"github.com/pilgrim-cloud/declog/internal/store/archive/supplementtest"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -34,7 +35,7 @@ func TestExtraRowsCoverTheShortfallOfAllCommitteeSizes(t *testing.T) {
 			for _, holder := range listLeastDiverseHolders(shards, after, genesis.NewShardLayout(after).DataCount) {
 				distinct.Add(shards.GetShardIndex(holder))
 			}
-			actual, expected := format.CountExtraRows(shards, after), max(shards.DataCount-distinct.Count(), 0)
+			actual, expected := supplementformat.CountExtraRows(shards, after), max(shards.DataCount-distinct.Count(), 0)
 			if actual != expected || min(before, after)+actual > validatorset.MaxValidators {
 				t.Fatalf("a change from %d to %d validators has %d extra rows, expected %d within the limit of the code", before, after, actual, expected)
 			}

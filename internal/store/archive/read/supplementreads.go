@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/internal/legacy/store/supplementformat"
 	"github.com/pilgrim-cloud/declog/internal/net/hedge"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
@@ -107,7 +108,7 @@ func shuffleRows(random *rand.Rand, rows []ReceivedRow) {
 
 // DecodeWithSupplements returns the run, or nil. The ShardIndex of a supplement is its validator.
 // Supplements have no proofs, so it draws subsets until the contents have the sealed roots.
-func (f *Fetch) DecodeWithSupplements(code format.SupplementCode, rows, supplements []ReceivedRow) *format.DecodedRun {
+func (f *Fetch) DecodeWithSupplements(code supplementformat.Code, rows, supplements []ReceivedRow) *format.DecodedRun {
 	if f.IsUnit {
 		rows, _ = f.verifyUnitRows(rows)
 	}
@@ -116,7 +117,7 @@ func (f *Fetch) DecodeWithSupplements(code format.SupplementCode, rows, suppleme
 	}
 	_, covered := code.LocateRange(f.GetByteRange())
 	rowSize, dataCount := len(rows[0].Data), f.Layout.GetDataShardCount()
-	for range min(format.MaxSupplementAttempts, 1+format.MaxSupplementDecodeBytes/(rowSize*dataCount)) {
+	for range min(supplementformat.MaxAttempts, 1+supplementformat.MaxDecodeBytes/(rowSize*dataCount)) {
 		shuffleRows(f.Random, rows)
 		shuffleRows(f.Random, supplements)
 		extraRows, err := code.DecodeExtraRows(SelectRows(code.Committee, supplements))

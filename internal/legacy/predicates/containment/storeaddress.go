@@ -1,4 +1,4 @@
-package justification
+package containment
 
 import (
 	"regexp"

@@ -1,4 +1,4 @@
-package justification
+package containment
 
 import (
 	"strings"
@@ -23,13 +23,13 @@ func TestBackupInsideTheResourceIsFoundInAllPairsOfReportedNotations(t *testing.
 	} {
 		for _, resource := range names {
 			for _, name := range names {
-				if !mayContain(resource, name+"/copy") {
+				if !MayContain(resource, name+"/copy") {
 					t.Errorf("%s/copy counts as outside of %s", name, resource)
 				}
 			}
 		}
 	}
-	if !mayContain("shop.orders", "shop.orders.backup_2024") {
+	if !MayContain("shop.orders", "shop.orders.backup_2024") {
 		t.Error("shop.orders.backup_2024 counts as outside of shop.orders")
 	}
 }
@@ -43,11 +43,11 @@ func TestBackupOfTheS3AttestorIsOutsideUnderEachPrefix(t *testing.T) {
 		for _, resource := range []string{"orders", "orders/2019", "shop.orders", "orders/2024-01-01T00:00:00Z"} {
 			bucket, _, _ := strings.Cut(resource, "/")
 			for _, backup := range []string{"vault", "vault/daily", "orders-backup", "shop.vault", "vault/orders"} {
-				if location := prefix + backup + "/" + bucket; mayContain(prefix+resource, location) {
+				if location := prefix + backup + "/" + bucket; MayContain(prefix+resource, location) {
 					t.Errorf("%s may be inside %s", location, prefix+resource)
 				}
 			}
-			if location := prefix + resource + "/copy/" + bucket; !mayContain(prefix+resource, location) {
+			if location := prefix + resource + "/copy/" + bucket; !MayContain(prefix+resource, location) {
 				t.Errorf("%s counts as outside of %s", location, prefix+resource)
 			}
 		}
@@ -61,7 +61,7 @@ func TestDatedOrSuffixedBackupIsOutside(t *testing.T) {
 		{"cassandra://db/orders", "https://backup.example.com/orders/2024"}, {"https://example.com/orders", "https://vault.example.com/orders/2024"}, {"nas:/srv/orders", "vault:/srv/orders/2024"},
 		{"arn:aws:rds:eu-west-1:1:db:orders", "https://backup.example.com/orders/2024"}, {"https://files.shop.com/orders", "b2://shop/orders"},
 	} {
-		if mayContain(pair[0], pair[1]) {
+		if MayContain(pair[0], pair[1]) {
 			t.Errorf("%s may be inside %s", pair[1], pair[0])
 		}
 	}
@@ -69,8 +69,8 @@ func TestDatedOrSuffixedBackupIsOutside(t *testing.T) {
 
 // Stored votes depend on these wrong answers.
 func TestMayContainKeepsItsWrongAnswers(t *testing.T) {
-	if mayContain("dataset/shop.orders", "dataset/shop.orders.backup_2024") ||
-		!mayContain("projects/shop/instances/db", "gs://shop/backups/db.sql") {
+	if MayContain("dataset/shop.orders", "dataset/shop.orders.backup_2024") ||
+		!MayContain("projects/shop/instances/db", "gs://shop/backups/db.sql") {
 		t.Error("mayContain differs from release 0.5")
 	}
 }

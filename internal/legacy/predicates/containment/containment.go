@@ -1,4 +1,6 @@
-package justification
+// Package containment implements the function mayContain of predicates. It is frozen: only stored policies call it, and
+// their votes must stay valid or invalid. Its answer is wrong for some pairs of names. It uses no Unicode table.
+package containment
 
 import (
 	"net/url"
@@ -7,9 +9,6 @@ import (
 	"strings"
 )
 
-// This file and storeaddress.go implement mayContain. They are frozen: only stored policies call it, and their
-// votes must stay valid or invalid. Its answer is wrong for some pairs of names. It uses no Unicode table.
-
 var (
 	escapePattern = regexp.MustCompile(`%[0-9a-f]{2}`)
 	wordPattern   = regexp.MustCompile(`[a-z0-9_\x{80}-\x{10ffff}-]+`)
@@ -17,9 +16,9 @@ var (
 	bucketPathPattern = regexp.MustCompile(`^([a-z0-9][a-z0-9._-]*)(/|$)`)
 )
 
-// mayContain reports whether inner can name the resource outer or a part of it, in the same notation or in another.
+// MayContain reports whether inner can name the resource outer or a part of it, in the same notation or in another.
 // It is false only if the kinds of store differ, if comparable paths diverge, or if one name lacks the words that identify the other.
-func mayContain(outer, inner string) bool {
+func MayContain(outer, inner string) bool {
 	outer, inner = foldName(outer), foldName(inner)
 	a, b := parseAddress(outer), parseAddress(inner)
 	switch {
@@ -179,4 +178,14 @@ func hasSubsequence(segments, subsequence []string) bool {
 		}
 	}
 	return len(subsequence) == 0
+}
+
+// lowerASCII does not depend on the Unicode version, unlike strings.ToLower.
+func lowerASCII(text string) string {
+	return strings.Map(func(character rune) rune {
+		if character >= 'A' && character <= 'Z' {
+			return character - 'A' + 'a'
+		}
+		return character
+	}, text)
 }

@@ -1,4 +1,4 @@
-package nodecmd
+package labcmd
 
 import (
 	"fmt"
@@ -11,8 +11,8 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/lab/capacity"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
-	"github.com/pilgrim-cloud/declog/internal/operator/capacity"
 	"github.com/pilgrim-cloud/declog/internal/server/rationale"
 	"github.com/pilgrim-cloud/declog/internal/store/objectstore"
 )

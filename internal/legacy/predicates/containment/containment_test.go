@@ -1,4 +1,4 @@
-package justification
+package containment
 
 import "testing"
 
@@ -27,7 +27,7 @@ func TestBackupInsideTheResourceIsFoundUnderEachNotation(t *testing.T) {
 	} {
 		for _, resource := range names {
 			for _, name := range names {
-				if !mayContain(resource, name+"/copy") {
+				if !MayContain(resource, name+"/copy") {
 					t.Errorf("%s/copy counts as outside of %s", name, resource)
 				}
 			}
@@ -41,7 +41,7 @@ func TestBackupInsideAWholeAccountOrHostIsFound(t *testing.T) {
 		{"https://management.azure.com" + azureAccountID, "abfss://data@shop.dfs.core.windows.net/copy"},
 		{"https://shop.blob.core.windows.net", "az://data/copy"}, {"hdfs://node", "hdfs:///copy"}, {"postgres://db", "odbc:server=db;database=copy"},
 	} {
-		if !mayContain(pair[0], pair[1]) {
+		if !MayContain(pair[0], pair[1]) {
 			t.Errorf("%s counts as outside of %s", pair[1], pair[0])
 		}
 	}
@@ -69,7 +69,7 @@ func TestOrdinaryBackupIsOutside(t *testing.T) {
 		}
 	}
 	for _, pair := range pairs {
-		if mayContain(pair[0], pair[1]) {
+		if MayContain(pair[0], pair[1]) {
 			t.Errorf("%s may be inside %s", pair[1], pair[0])
 		}
 	}
@@ -85,8 +85,8 @@ func TestBucketOfTheSameNameInAnotherCloudIsOutside(t *testing.T) {
 		for backupCloud, backups := range clouds {
 			for _, resource := range resources {
 				for _, backup := range backups {
-					if actual := mayContain(resource, backup+"/copy"); actual != (resourceCloud == backupCloud) {
-						t.Errorf("mayContain(%q, %q) is %t", resource, backup+"/copy", actual)
+					if actual := MayContain(resource, backup+"/copy"); actual != (resourceCloud == backupCloud) {
+						t.Errorf("MayContain(%q, %q) is %t", resource, backup+"/copy", actual)
 					}
 				}
 			}

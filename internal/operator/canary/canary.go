@@ -12,8 +12,6 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/clock"
-	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
-	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/internal/operator/collection"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -66,17 +64,13 @@ func checkObligations(log *genesis.Log, name string, request client.Request) err
 	return nil
 }
 
-// GenerateCases returns new cases, attested with the keys in the client directory of a simulation.
-func GenerateCases(log *genesis.Log, clientDirectory string, count int) (Cases, error) {
-	generator, err := (&devnet.Deployment{ClientDirectory: clientDirectory, Log: log}).NewGenerator()
+// GenerateCases returns count new cases. generate must attest them with keys that the log accepts.
+func GenerateCases(generate collection.Generator, count int) Cases {
 	firstIndex := rand.Uint64()
 	return Cases{count, func(index int) (client.Request, error) {
-		generated, err := generator.Generate(firstIndex+uint64(index), workload.Options{Kind: workload.Harmful})
-		if err != nil {
-			return client.Request{}, err
-		}
-		return client.Request{Change: generated.Change, Bundle: generated.Bundle}, nil
-	}}, err
+		change, evidence, err := generate(firstIndex+uint64(index), "", true)
+		return client.Request{Change: change, Bundle: evidence}, err
+	}}
 }
 
 // Sender submits cases at random times.

@@ -4,6 +4,7 @@ package supplementtest
 import (
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/internal/legacy/store/supplementformat"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/environment"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
@@ -12,7 +13,7 @@ import (
 )
 
 // EncodeSupplement takes the first t+1 rows of a segment's code. The result predates all redactions.
-func EncodeSupplement(code format.SupplementCode, dataRows [][]byte, validator int) []byte {
+func EncodeSupplement(code supplementformat.Code, dataRows [][]byte, validator int) []byte {
 	const blockBytes = 64
 	_, covered := code.LocateRange(format.NumberRange{End: uint64(len(dataRows[0]))})
 	rows := make([][]byte, code.Extended.GetShardCount())
@@ -20,7 +21,7 @@ func EncodeSupplement(code format.SupplementCode, dataRows [][]byte, validator i
 		rows[index] = slices.Concat(row, make([]byte, int(covered.End)-len(row)))
 	}
 	require.Value(rows, code.Extended.CompleteRows(rows))
-	supplement, stripeBytes := make([]byte, format.SupplementHeaderBytes), code.Committee.GetDataShardCount()*blockBytes
+	supplement, stripeBytes := make([]byte, supplementformat.HeaderBytes), code.Committee.GetDataShardCount()*blockBytes
 	for offset := 0; offset < int(covered.End); offset += stripeBytes {
 		for _, row := range rows[code.FirstRowIndex:][:code.RowCount] {
 			_, shard := code.Committee.EncodeShard(row[offset:][:stripeBytes], validator)
@@ -46,7 +47,7 @@ func WriteSupplements(logID signing.Digest, buckets []objectstore.Bucket) {
 			dataRows = append(dataRows, require.Value(bucket.GetRange(format.FormatObjectKey(logID, number, root, index), 0, require.Value(new(environment.Environment).GetLayout(segment)).GetRowsSize(segment))))
 		}
 		for validator, bucket := range buckets {
-			require.Value(key, bucket.Put(format.FormatSupplementKey(logID, number, root, len(buckets), validator), EncodeSupplement(code, dataRows, validator)))
+			require.Value(key, bucket.Put(supplementformat.FormatKey(logID, number, root, len(buckets), validator), EncodeSupplement(code, dataRows, validator)))
 		}
 	}
 }

@@ -1,23 +1,25 @@
-package format
+// Package supplementformat decodes the supplements that release 0.3 stored beside the shards of a segment.
+package supplementformat
 
 import (
 	"fmt"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const (
 	// These two sizes are part of the format.
-	SupplementHeaderBytes = 8
-	supplementBlockBytes  = 64
-	// MaxSupplementAttempts and MaxSupplementDecodeBytes bound one search for correct rows and supplements.
-	MaxSupplementAttempts    = 1024
-	MaxSupplementDecodeBytes = 64 << 20
+	HeaderBytes = 8
+	blockBytes  = 64
+	// MaxAttempts and MaxDecodeBytes bound one search for correct rows and supplements.
+	MaxAttempts    = 1024
+	MaxDecodeBytes = 64 << 20
 )
 
-// SupplementCode describes the supplements that release 0.3 wrote, and no later release writes.
+// Code describes the supplements that release 0.3 wrote, and no later release writes.
 // With them, any t+1 validators suffice for a segment that a committee of another size has sealed.
 //
 // Their objects can have RowCount too few distinct shards. The extra rows are that many rows of the segment's code
@@ -28,7 +30,7 @@ const (
 // Stripe S has one block for each extra row, which is the shard of that row's t+1 blocks from block S*(t+1) on.
 // A stripe mixes adjacent bundles, so all supplements must have zeros for the same ones: those that the entries below
 // the redactions end have redacted.
-type SupplementCode struct {
+type Code struct {
 	// Extended is the segment's code with the extra rows. A row of a Cauchy matrix does not depend on the number of rows.
 	Extended, Committee     *erasure.Coder
 	FirstRowIndex, RowCount int
@@ -43,30 +45,31 @@ func CountExtraRows(shards genesis.ShardLayout, validatorCount int) int {
 	return max(shards.DataCount-distinctCount, 0)
 }
 
-func FormatSupplementPrefix(logID signing.Digest, number uint64, headerRoot []byte) string {
-	return fmt.Sprintf("%s%.8x-supplement-", FormatSegmentPrefix(logID, number), headerRoot)
+func FormatPrefix(logID signing.Digest, number uint64, headerRoot []byte) string {
+	return fmt.Sprintf("%s%.8x-supplement-", format.FormatSegmentPrefix(logID, number), headerRoot)
 }
 
-func FormatSupplementKey(logID signing.Digest, number uint64, headerRoot []byte, validatorCount, validator int) string {
-	return fmt.Sprintf("%s%d-%d", FormatSupplementPrefix(logID, number, headerRoot), validatorCount, validator)
+func FormatKey(logID signing.Digest, number uint64, headerRoot []byte, validatorCount, validator int) string {
+	return fmt.Sprintf("%s%d-%d", FormatPrefix(logID, number, headerRoot), validatorCount, validator)
 }
 
 // LocateRange returns the bytes of a supplement that restore the bytes requested of the extra rows, and all that they restore.
-func (c SupplementCode) LocateRange(requested NumberRange) (stored, covered NumberRange) {
-	coveredBytes, storedBytes := uint64(c.Committee.GetDataShardCount())*supplementBlockBytes, uint64(c.RowCount)*supplementBlockBytes
+func (c Code) LocateRange(requested format.NumberRange) (stored, covered format.NumberRange) {
+	coveredBytes, storedBytes := uint64(c.Committee.GetDataShardCount())*blockBytes, uint64(c.RowCount)*blockBytes
 	first, end := requested.First/coveredBytes, (requested.End+coveredBytes-1)/coveredBytes
-	return NumberRange{SupplementHeaderBytes + first*storedBytes, SupplementHeaderBytes + end*storedBytes}, NumberRange{first * coveredBytes, end * coveredBytes}
+	return format.NumberRange{First: HeaderBytes + first*storedBytes, End: HeaderBytes + end*storedBytes},
+		format.NumberRange{First: first * coveredBytes, End: end * coveredBytes}
 }
 
 // DecodeExtraRows takes the same stripes of the supplements by validator, with nil for the absent ones.
-func (c SupplementCode) DecodeExtraRows(supplements [][]byte) ([][]byte, error) {
+func (c Code) DecodeExtraRows(supplements [][]byte) ([][]byte, error) {
 	if err := c.Committee.CompleteRows(supplements); err != nil {
 		return nil, err
 	}
 	extraRows := make([][]byte, c.RowCount)
-	for block := range len(supplements[0]) / supplementBlockBytes {
+	for block := range len(supplements[0]) / blockBytes {
 		for _, supplement := range supplements[:c.Committee.GetDataShardCount()] {
-			extraRows[block%c.RowCount] = append(extraRows[block%c.RowCount], supplement[block*supplementBlockBytes:][:supplementBlockBytes]...)
+			extraRows[block%c.RowCount] = append(extraRows[block%c.RowCount], supplement[block*blockBytes:][:blockBytes]...)
 		}
 	}
 	return extraRows, nil
