@@ -227,7 +227,7 @@ The IDs from V5-138 on were found during the fixes, and have gaps. [Lessons](../
 | [V5-382](v5-382-backlog-excludes-other-clients.md) | Closed | one client's backlog excluded the other clients of its domain |
 | [V5-114](v5-114-overload-of-links.md) | Open | an overload of the links stopped all commits |
 | [V5-115](v5-115-unsealed-entries-never-arrive.md) | Closed | a returning validator never got the unsealed entries |
-| [V5-116](v5-116-catch-up-waits-for-silent-peers.md) | Open | catching up waited for dead and silent peers |
+| [V5-116](v5-116-catch-up-waits-for-silent-peers.md) | Closed | catching up waited for dead and silent peers |
 | [V5-117](v5-117-hung-credential-process.md) | Closed | one hung `credential_process` stopped sealing for good |
 | [V5-118](v5-118-slow-link-catch-up.md) | Closed | over a slow link, catching up took a minute and a large shard was never repaired |
 | [V5-119](v5-119-crafted-evidence-blocks-scans.md) | Closed | crafted evidence blocked other clients' scans for minutes |

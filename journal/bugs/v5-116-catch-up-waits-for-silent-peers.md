@@ -20,10 +20,19 @@ A random order alone was rejected on paper: of 16 returning validators, one woul
 
 ## Tests
 
-`TestRestartedValidatorAsksNoPeerThatIsDownForBlocks` and `TestSilentPeersInARowDelayASnapshotOnlyBriefly`. The scripts are `scale/restarted-validator-waits-for-dead-peers` and `scale/silent-peers-delay-snapshot-after-heal`.
+`TestRestartedValidatorAsksNoPeerThatIsDownForBlocks` and `TestSilentPeersInARowDelayASnapshotOnlyBriefly`.
 
 ## Cost
 
 The first request for a snapshot over a slow link can be answered `f+1` times.
 
-**State.** Open. The two scripts ran once, on a machine with four times as many runnable threads as CPUs. In one, the first commit followed the heal by 26.6 s, and the other's setup timed out. They need idle CPUs to say whether the fix suffices.
+## On real processes
+
+Under release 0.5, the two scripts that had shown the bug ran once, on a machine with four times as many runnable threads as CPUs. In one, the first commit followed the heal by 26.6 s, and the other's setup timed out. So the issue stayed open.
+
+With version 6 they ran unchanged on eight cores of their own, and needed no further fix. These are all runs. The scripts are in commit 055975ab, under `internal/knownbug/scripts/testdata/scale`.
+
+| Script | First commit after the return or the heal |
+|---|---|
+| `restarted-validator-waits-for-dead-peers` | 3.1 s |
+| `silent-peers-delay-snapshot-after-heal` | 2.8 s, 3.6 s |

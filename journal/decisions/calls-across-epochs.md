@@ -69,3 +69,5 @@ SIGTERM needed no change. Each validator was stopped in turn and started again w
 |---|---|---|---|
 | Instant, 70/s | 0 | 0.29 s | 0.3 to 0.6 s |
 | Slow, 50/s | 0 | 0.48 s | 2.5 to 3.4 s, because it waits for its submissions |
+
+A run with 16 validators at 30/s, with 2 s between them, had no failed request, 15 changes of the leader and a longest gap of 0.57 s. In it 1.2% of the valid proposals did not commit, against 0.6% and 1.0% in two runs of that size without stops.

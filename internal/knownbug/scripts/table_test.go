@@ -28,6 +28,4 @@ var knownScripts = []knownScript{
 	{"L25", "scale/kill-of-all-validators-delays-commits", racy},
 	{"V5-381", "scale/small-disk-fills-while-nothing-is-sealed", slow},
 	{"V5-137", "scale/replacement-hands-over-late", racy},
-	{"V5-116", "scale/restarted-validator-waits-for-dead-peers", racy},
-	{"V5-116", "scale/silent-peers-delay-snapshot-after-heal", racy},
 }
