@@ -72,3 +72,15 @@ A wider stage alone can make it worse, because it sends the overloaded validator
 
 On 64 VMs, one run with skipping had a p99 of 1.48 s beyond the judges' time, a median of 0.26 s and 33.8 calls, and 1.4% of the proposals had over 1 s. No loop was over 88% busy.
 That run also had a smaller heap and other hosts, so it does not show the gain of skipping by itself. Its new histograms of widenings and of the starts of calls revealed [V6-240](../bugs/v6-240-vote-latency-under-load.md).
+
+## Repairs on a full link
+
+The fix of V6-240 changed the checkpoints of a simulated run without panels, and `TestSlowEvidenceBesideAWaivedLineageUsesMostOfTheLinks` fell just below its 48 decisions per second. Four seeds had given 49 to 51 before, so it had little margin.
+A trace of the slow link showed that up to a sixth of its bytes were shards for repairs. Those started 1 s after a decision, while all pushes were 1.4 s late.
+
+| Change | Decisions per second, four seeds |
+|---|---|
+| None | 48, 48, 50, 49 |
+| The first pull from an ingress without recent pushes waits for the shared lateness. This was our first guess | The same; dropped |
+| A lagging reader computes its shard of a bundle below 2 KiB | 58, 56, 53, 57. Dropped, because the simulator would then hardly test the push of a bundle with its shard |
+| **A repair also waits for the lateness that all pushes share** | 50, 53, 52, 51 |

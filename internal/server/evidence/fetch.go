@@ -137,7 +137,7 @@ func (f *fetchRound) pullBundle(next func()) {
 // so slowPeers says nothing, and a holder that has received its push late would also answer late.
 func (f *fetchRound) orderShardSources() []int {
 	sources := f.service.orderSources(f.record.fetch.holders)
-	if f.service.estimateInboundDelay() < bundlePullTimeout {
+	if f.service.EstimateInboundDelay() < bundlePullTimeout {
 		return sources
 	}
 	isPrompt := f.promptHolders.Contains

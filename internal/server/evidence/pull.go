@@ -55,7 +55,7 @@ func (s *Service) orderSources(holders validatorset.Set) []int {
 // pullBundle asks sources for the attempt's packed bundle until r is settled, and charges it to account.
 // It returns the request ID.
 func (s *Service) pullBundle(r *record, account int, sources []int, done func()) uint64 {
-	packedSize, inboundDelay := r.attempt.GetEncoding().GetPackedSize(), s.estimateInboundDelay()
+	packedSize, inboundDelay := r.attempt.GetEncoding().GetPackedSize(), s.EstimateInboundDelay()
 	inboundDelay += EstimateLinkDelay(packedSize, s.config.Log.Parameters)
 	p := &pull{
 		Sources: sources, MissingCount: 1, HedgeDelay: inboundDelay, Timeout: bundlePullTimeout + inboundDelay,

@@ -126,8 +126,8 @@ func decodeEncoding(attempt []byte) (encoding *pb.Encoding, manifestPrefix uint6
 // GetPushLateness returns the time by which the peer's latest push followed the admission of its attempt, or 0.
 func (s *Service) GetPushLateness(peer int) time.Duration { return s.peers[peer].pushLateness }
 
-// estimateInboundDelay returns the lateness that the recent pushes of all peers share. A pull would be as slow from any source.
-func (s *Service) estimateInboundDelay() time.Duration {
+// EstimateInboundDelay returns the lateness that the recent pushes of all peers share. A pull would be as slow from any source.
+func (s *Service) EstimateInboundDelay() time.Duration {
 	var latenesses []time.Duration
 	for _, peer := range s.peers {
 		if peer.pushedAt > max(s.config.Scheduler.GetElapsed()-maxInboundDelay, 0) {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
@@ -38,6 +40,7 @@ func (r *Replica) restoreState() (*pb.ArchiveProgress, error) {
 		ListTrustedCheckpoints: func() []*pb.Checkpoint { return r.core.ListTrustedCheckpoints() },
 		GetArchive:             r.GetArchive,
 		AwaitsEvidence:         func() bool { return r.voter.AwaitsEvidence() },
+		GetInboundDelay:        func() time.Duration { return r.evidence.EstimateInboundDelay() },
 		VerifyStoredShard:      func(entry *pb.Entry, done func(bool)) { r.evidence.VerifyStoredShard(entry, done) },
 	}
 	r.transfer, r.shardRepair = statesync.NewTransfer(syncConfig), statesync.NewShardRepair(syncConfig)

@@ -3,6 +3,8 @@
 package statesync
 
 import (
+	"time"
+
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
@@ -23,6 +25,8 @@ type Config struct {
 	VerifyStoredShard func(entry *pb.Entry, done func(isIntact bool))
 	// AwaitsEvidence reports whether the judge waits for the bundle of an available attempt.
 	AwaitsEvidence func() bool
+	// GetInboundDelay is evidence.Service.EstimateInboundDelay.
+	GetInboundDelay func() time.Duration
 	// GetArchive may be called once the ledger is restored.
 	GetArchive func() *archive.Service
 	// ListTrustedCheckpoints is that of consensus.Core.

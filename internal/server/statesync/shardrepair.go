@@ -191,7 +191,8 @@ func (s *ShardRepair) verifyShard(entry *pb.Entry, done func(error)) {
 func (s *ShardRepair) startRepairs() {
 	batchSize, startedAt := min(shardRepairBatch, s.maxOutstandingCount/2), s.config.GetElapsed()
 	for s.outstandingCount+batchSize <= s.maxOutstandingCount && len(s.queue) > 0 && startedAt >= s.resumeAt &&
-		s.config.IsParticipating() && s.config.GetElapsed()-s.queue[0].queuedAt >= shardRepairDelay {
+		s.config.IsParticipating() &&
+		s.config.GetElapsed()-s.queue[0].queuedAt >= s.getRepairDelay(s.queue[0]) {
 		next := &s.queue[0]
 		batch := indexRange{first: next.first, end: min(next.first+uint64(batchSize), next.end), isOverdue: true}
 		batch.toleratedUntil = next.toleratedUntil
@@ -217,6 +218,15 @@ func (s *ShardRepair) startRepairs() {
 			})
 		})
 	}
+}
+
+// getRepairDelay also waits for as long as all pushes are late, because a repair would then share a full link with the
+// push that it replaces.
+func (s *ShardRepair) getRepairDelay(queued indexRange) time.Duration {
+	if queued.isOverdue {
+		return shardRepairDelay
+	}
+	return shardRepairDelay + s.config.GetInboundDelay()
 }
 
 // recordRepair adjusts maxOutstandingCount. Concurrent repairs are slow for one cause, so they lower it only once, in proportion to their delay.
