@@ -74,6 +74,9 @@ because they are noisy on a shared machine: a leader that was stopped for 80 of 
 **The first version resigned without a cause.** It compared the two medians. Validators on one machine read its stolen time up to half a second apart, so a common rise reached the leader's median first.
 A run on real processes had one unexplained resignation, and `TestLossThatAllHostsShareCausesNoHandover` then reproduced this cause. The leader now takes the lesser of its median and its latest share, and a follower the greater.
 
+With 16 validators on six cores and that stopped leader, five runs of the final rule multiplied the p50 by 1.1, 1.0, 1.0, 1.1 and 1.0, and two of the earlier rule by 1.3 and 1.0.
+The first version had 5.7 in one run, in which its load generator also lagged ten times as much as before. Its two other runs had an undisturbed p50 of seconds on a saturated machine, and show nothing.
+
 ## Slow processors
 
 On one set of 64 VMs, a leader that lost only 3% of its time gave rounds of 17.7 ms and a p50 of 182 ms. Another gave 13.9 and 145 ms at the same load, in one run each. Followers without stolen time needed 0.8 to 2.1 ms for the same finalization.
