@@ -133,7 +133,8 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Overload](decisions/overload.md) (largely [replaced](decisions/admission.md))
 - [Admission windows that a queue cannot enlarge](decisions/admission-windows.md) (largely [replaced](decisions/admission.md))
 - [Admission with one ticket](decisions/admission.md) (its window is [replaced](decisions/admission-until-the-decision.md))
-- [Admission until the decision, credits and groups of clients](decisions/admission-until-the-decision.md)
+- [Admission until the decision, credits and groups of clients](decisions/admission-until-the-decision.md) (its window is replaced)
+- [Admission by Little's law](decisions/admission-by-littles-law.md)
 - [The capacity of a validator](decisions/validator-capacity.md)
 - [Client API: hedging and the cost of one call](decisions/client-api.md)
 - [The path from a caller to its ingress](decisions/client-latency.md)

@@ -7,6 +7,7 @@
 | [V6-300](v6-300-repeated-dissent-without-rationale.md) | Closed | a dissent that outlasted its epoch could lose its rationale |
 | [V6-240](v6-240-vote-latency-under-load.md) | Closed | under load, proposals were widened as late although their judges were on time |
 | [V6-210](v6-210-parked-tasks-keep-decided-proposals.md) | Closed | a parked task kept the decided proposals of 32 s in memory |
+| [V6-200](v6-200-cold-window-across-regions.md) | Closed | an idle cluster across regions throttled a load that it can hold |
 | [V6-191](v6-191-unreadable-spool.md) | Closed | a bundle that was unreadable in the spool was not fetched again |
 | [V6-100 to V6-102](v6-100-resignation-in-a-partition.md) | Open | the cost of a lost push; the resignation in a partition and the batch that was pushed twice are closed |
 | [V6-1](v6-1-eviction-trusts-trailers.md) | Closed | eviction deleted the last copy of a segment whose rows were corrupt |

@@ -1,6 +1,6 @@
 # Admission until the decision
 
-[architecture.md](../../docs/internals/architecture.md#overload) describes the result, and [client groups](../../docs/operations/client-groups.md) what operators set. It replaces the window of [admission with one ticket](admission.md).
+[architecture.md](../../docs/internals/architecture.md#overload) describes the result, and [client groups](../../docs/operations/client-groups.md) what operators set. It replaces the window of [admission with one ticket](admission.md), and its own window was [replaced](admission-by-littles-law.md).
 
 ## Problem
 

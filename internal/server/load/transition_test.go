@@ -69,7 +69,8 @@ func TestIdleDistantClusterAdmitsItsPeakAtOnce(t *testing.T) {
 		m.baseDelay = delayMs * time.Millisecond
 		for range time.Second / blockInterval {
 			m.submit("peak", "busiest", 0, 0)
-			requireNoWait(t, m.run(blockInterval, modelLoad{team: "peak", rate: 1800, clientCount: 100})["peak"])
+			m.submit("peak", "busiest", m.random.IntN(2), 0)
+			requireNoWait(t, m.run(blockInterval, modelLoad{team: "peak", rate: 1600, clientCount: 100})["peak"])
 		}
 	}
 }
