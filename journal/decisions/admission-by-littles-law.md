@@ -56,9 +56,10 @@ The late calls at 12,000/s are probably those of ingresses that lost half of the
 | A new client is no longer steady, and a surge passes no full window | 465, 972 | 152, 392 |
 | The same, later | 236, 448 | 455, 379 |
 | The final code. The generator of the 60 clients lagged by 11 s | **278, 3,543** | 161, 344 |
+| The same, while the host took 30% of the CPU time, so that the steady load alone filled the rest | **866, 7,074** | |
 
-The limit is a ratio of 3. **On a quiet host that is about 450 ms, so the margin is small.** On slower VMs, whose controls had a p99 of 0.2 to 1.8 s, the third row's code passed one of four runs.
-The burst itself now drains more slowly: its p99 is 8 to 23 s instead of 14 to 16 s.
+The limit is a ratio of 3. **The final code has not passed the whole script**, and had no run of 60 clients on a quiet host. There the limit is about 450 ms, so the margin would be small. On slower VMs, whose controls had a p99 of 0.2 to 1.8 s, the third row's code passed one of four runs.
+The burst itself now drains more slowly: its p99 is 8 to 26 s instead of 14 to 16 s.
 
 | A priority group of 8/s beside 900/s from 20 keys | Its p99 without and with the flood, ms | The flood's commits per second within 2 s |
 |---|---|---|
