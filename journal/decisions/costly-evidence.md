@@ -39,4 +39,4 @@ The large bundles are still sent about three times as often as necessary, by ret
 ## The script with stated stores
 
 Deletions now need `source_store` and `backup_store`. The script of the catalogs lacked them, so its deletions were refused and it passed without measuring this case.
-With [that setup](../measurements/costly-evidence.patch), all 801 deletions commit, and the other client's p50 rose from 131 to 133 ms in one run and from 127 to 159 ms in another. Its p99 rose from 176 to 247 ms, and from 262 to 1,543 ms.
+With [that setup](../measurements/costly-evidence.patch), all 801 deletions commit, and the other client's p50 rose from 131, 127 and 131 ms to 133, 159 and 151 ms in three runs. Its p99 went from 176, 262 and 476 ms to 247, 1,543 and 386 ms.

@@ -59,7 +59,7 @@ On one machine, eight validators on six cores took 200/s for 60 s, with judges o
 | Code | Undecided, of 12,000 | Refusals | Peak resident size, MiB |
 |---|---|---|---|
 | Before | 82 | 2,482 | 509 |
-| After | 0, 0, 0, 0 | 376, 187, 0, 231 | 478, 492, 481, 482 |
+| After | 0, 0, 0, 0, 0 | 376, 187, 0, 231, 201 | 478, 492, 481, 482, 480 |
 
 The live heap there is still about 250 MB, and the stacks of the API's waiting calls take 75 MB, so the collector works at its limit.
 
