@@ -13,6 +13,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/attestor"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/net/identity"
 	"github.com/pilgrim-cloud/declog/keystore"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -57,6 +58,9 @@ func Open(config Config) (*Client, error) {
 	key, err := keystore.Open(context.Background(), config.KeyFile)
 	if err != nil {
 		return nil, err
+	}
+	if config.EmergencyDirectory != "" { // An emergency change must pass while the key's signer is down.
+		key = identity.DeferredKey{Key: key}
 	}
 	endpoints := config.Endpoints
 	if len(endpoints) == 0 {

@@ -20,7 +20,7 @@ type Config struct {
 	// Attestors holds the host:port of each attestor that CollectEvidence may call, by its registered name.
 	Attestors map[string]string `toml:"attestors,omitempty"`
 	// EmergencyDirectory, unless it is empty, lets a gate or gateway accept emergency authorizations. See package
-	// emergency.
+	// emergency. Open then signs nothing, so a failure of the key's signer is reported as that of a connection.
 	EmergencyDirectory string `toml:"emergency_directory,omitempty"`
 	// RacesConnections dials another validator after each 150 ms without a connection, as the CLI does, instead of after 1 to 2 s. It is off by default because
 	// many clients would multiply the handshakes of an overloaded cluster. Set it in a short-lived program. See journal/decisions/status.md.

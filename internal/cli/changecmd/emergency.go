@@ -34,6 +34,7 @@ func (g *gateCommand) passEmergency(command *cobra.Command, path string) error {
 	report := changeReport{
 		Action: change.GetAction(), Resource: change.GetResource(), Content: json.RawMessage(change.GetContent()),
 	}
+	g.cluster.IsForEmergency = true
 	failure := g.cluster.CallCluster(command, func(ctx context.Context, cluster *client.Client) error {
 		if err := consultLog(ctx, cluster, directory, signed.GetAction()); err != nil {
 			return err
@@ -114,6 +115,7 @@ func (r *recordCommand) recordEmergencyResult(command *cobra.Command, app *conso
 		Action: change.GetAction(), Resource: change.GetResource(), Content: json.RawMessage(change.GetContent()),
 		Status: status,
 	}
+	r.cluster.IsForEmergency = true
 	return r.cluster.CallCluster(command, func(ctx context.Context, cluster *client.Client) error {
 		appendEmergencyRecords(ctx, app, cluster, directory)
 		return finishReport(app, changeList{Changes: []changeReport{report}}, nil, "recorded")

@@ -25,6 +25,9 @@ const (
 type ClusterFlags struct {
 	ConfigPath string
 	Timeout    time.Duration
+	// IsForEmergency keeps the client's emergency directory, with which it opens while its key's signer is down.
+	// Other commands fail at once then, and name the signer instead of the validators.
+	IsForEmergency bool
 }
 
 func (f *ClusterFlags) AddFlags(command *cobra.Command, defaultTimeout time.Duration) {
@@ -42,7 +45,9 @@ func (f *ClusterFlags) OpenClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.RacesConnections = true
+	if config.RacesConnections = true; !f.IsForEmergency {
+		config.EmergencyDirectory = ""
+	}
 	return client.Open(config)
 }
 

@@ -34,7 +34,7 @@ type emergencyDraftCommand struct {
 }
 
 func newEmergencyDraftCommand(app *console.Application) *cobra.Command {
-	var d emergencyDraftCommand
+	d := emergencyDraftCommand{cluster: console.ClusterFlags{IsForEmergency: true}}
 	command := &cobra.Command{
 		Use:   "draft (PROPOSAL [--executor NAME] | --request FILE) --reason TEXT --output FILE --config C [--key K]...",
 		Short: "Write an expiring authorization of one change for one executor",

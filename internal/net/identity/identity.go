@@ -56,6 +56,10 @@ func NewServerConfig(key signing.Key, accept func(publicKey []byte) error) (*tls
 	return config, nil
 }
 
+// DeferredKey is a client's key that signs nothing before a handshake. A failure of its signer is therefore a failure
+// of a connection, and the client can still do the work that needs no server.
+type DeferredKey struct{ signing.Key }
+
 // NewClientConfig returns a configuration that completes a handshake only with a server whose key accept allows.
 func NewClientConfig(key signing.Key, accept func(publicKey []byte) error) (*tls.Config, error) {
 	config, err := newConfig(key, accept)
@@ -76,17 +80,32 @@ func GetPeerKey(state *tls.ConnectionState) []byte {
 }
 
 func newConfig(key signing.Key, accept func(publicKey []byte) error) (*tls.Config, error) {
+	config := &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		// Full-size records from the start: fewer system calls for evidence bundles.
+		DynamicRecordSizingDisabled: true,
+		VerifyConnection:            newKeyCheck(accept),
+	}
+	if _, isDeferred := key.(DeferredKey); isDeferred {
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return newTLSCertificate(key)
+		}
+		return config, nil
+	}
+	certificate, err := newTLSCertificate(key)
+	if err != nil {
+		return nil, err
+	}
+	config.Certificates = []tls.Certificate{*certificate}
+	return config, nil
+}
+
+func newTLSCertificate(key signing.Key) (*tls.Certificate, error) {
 	certificate, err := NewCertificate(key)
 	if err != nil {
 		return nil, err
 	}
-	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: tlsSigner{key}}},
-		// Full-size records from the start: fewer system calls for evidence bundles.
-		DynamicRecordSizingDisabled: true,
-		VerifyConnection:            newKeyCheck(accept),
-	}, nil
+	return &tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: tlsSigner{key}}, nil
 }
 
 // CloneForPeer returns a copy of a configuration of this package with another accept. That saves a new certificate.
