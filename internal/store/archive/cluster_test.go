@@ -112,7 +112,7 @@ func newCluster(t testing.TB, options clusterOptions) *cluster {
 	for _, n := range c.nodes {
 		n.openStore()
 		n.startService(nil)
-		t.Cleanup(n.stop)
+		require.Cleanup(t, n.stop)
 	}
 	return c
 }

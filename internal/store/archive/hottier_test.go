@@ -120,7 +120,7 @@ func TestSecondReplayBeginsWithTheSegmentBeforeTheChildren(t *testing.T) {
 func copyBlocks(n *testNode, firstHeight uint64) *storage.Store {
 	store, _, err := storage.Open(storage.Options{FS: n.files, Directory: n.getPath("copy"), LogID: n.fixture.Log.ID, OpenIndex: storage.OpenMemoryIndex})
 	require.NoError(n.t, err)
-	n.t.Cleanup(func() { require.NoError(n.t, store.Close()) })
+	require.Cleanup(n.t, func() { require.NoError(n.t, store.Close()) })
 	store.SkipTo(firstHeight-1, 0, nil)
 	for height := firstHeight; height <= n.ledger.GetCheckpoint().GetHeight(); height++ {
 		block := require.Value(n.store.GetBlock(height))

@@ -39,7 +39,7 @@ func newRationaleHistory(
 	blockVersions []uint32,
 ) *rationaleHistory {
 	log, loop := genesistest.New(validatorCount, signingtest.Verifier{}).Log, runloop.Start()
-	t.Cleanup(loop.Stop)
+	require.Cleanup(t, loop.Stop)
 	layout, h := genesis.NewShardLayout(validatorCount), &rationaleHistory{blockCount: uint64(len(blockVersions))}
 	coder, random := require.Value(erasure.NewCoder(layout.Count, layout.DataCount)), rand.NewChaCha8([32]byte{})
 	for index := range storeCount {
@@ -52,7 +52,7 @@ func newRationaleHistory(
 		}
 		store, _, err := storage.Open(options)
 		require.NoError(t, err)
-		t.Cleanup(func() { _ = store.Close() }) // The files are in memory.
+		require.Cleanup(t, func() { _ = store.Close() }) // The files are in memory.
 		h.services = append(
 			h.services,
 			NewService(environment.Config{Log: log, Self: index, Scheduler: loop, Store: store}, nil),

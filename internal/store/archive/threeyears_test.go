@@ -76,7 +76,7 @@ func (c *syntheticCluster) openStore() *storage.Store {
 		FS: vfs.NewMem(), Directory: "/data", LogID: c.history.log.ID, OpenIndex: storage.OpenMemoryIndex,
 	})
 	require.NoError(c.t, err)
-	c.t.Cleanup(func() { require.NoError(c.t, store.Close()) })
+	require.Cleanup(c.t, func() { require.NoError(c.t, store.Close()) })
 	return store
 }
 

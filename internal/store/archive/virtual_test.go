@@ -53,7 +53,7 @@ func newVirtualCluster(c *cluster) *virtualCluster {
 	for _, n := range c.nodes {
 		n.running.Swap(nil).Stop()
 		n.loop.Wait()
-		c.t.Cleanup(func() { require.NoError(c.t, n.store.Close()) })
+		require.Cleanup(c.t, func() { require.NoError(c.t, n.store.Close()) })
 		v.services = append(v.services, n.service)
 	}
 	v.restartServices(func(*Service) *pb.ArchiveProgress {
@@ -184,7 +184,7 @@ func (n virtualNetwork) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
 func (n *testNode) openEmptyStore() *storage.Store {
 	store, _, err := storage.Open(storage.Options{FS: vfs.NewMem(), Directory: "/data", LogID: n.fixture.Log.ID, OpenIndex: storage.OpenMemoryIndex})
 	require.NoError(n.t, err)
-	n.t.Cleanup(func() { require.NoError(n.t, store.Close()) })
+	require.Cleanup(n.t, func() { require.NoError(n.t, store.Close()) })
 	store.SkipTo(n.ledger.GetCheckpoint().GetHeight(), n.ledger.GetCheckpoint().GetLogSize(), n.ledger.GetFrontier())
 	return store
 }
