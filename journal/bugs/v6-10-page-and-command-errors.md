@@ -22,6 +22,6 @@ The server now requests the evidence of every entry with votes, since their rati
 | V6-12 | Closed | For votes that lack a new validator, the error advised `judge_unavailable`, which prevents a profile | It names `--quarantine` too |
 | V6-13 | Open | A new profile can have no panels, and the command gives no warning or cause | |
 | V6-14 | Closed | An encrypted key file gave a dump of ASN.1 structures | The error says that it is encrypted |
-| V6-15 | Closed | The tests took over 17 GB of memory | The simulator's tests follow `GOMEMLIMIT`, and the storage tests free their closed stores |
+| V6-15 | Closed | The tests took over 17 GB of memory | The simulator's tests follow `GOMEMLIMIT`, the tests of storage and of the archive free their closed stores, and the README's command [bounds the concurrency](../decisions/structure.md#the-memory-of-the-tests) |
 | V6-16 | Closed | The upgrade to 0.5 omitted that `declog attest` then needs `--single-use` | The step names it |
 | V6-17 | Closed | The README said that every commit needs every lineage, but small clusters have minimums of 0 | It states the minimum |
