@@ -19,19 +19,41 @@ func (f *footprint) getReaderGroup(key conflictKey) readerGroup {
 	return readerGroup{entryIndex: f.entryIndex}
 }
 
-// addAnyResourceRead adds the read of anyResourceKey that every dependency on a resource implies.
-// It has a resultDigest if all of those dependencies share one. It does not modify the array of f.dependencies.
-func (f *footprint) addAnyResourceRead() {
-	reads := slices.DeleteFunc(slices.Clone(f.dependencies), func(d dependency) bool { return d.key == f.changeKey })
-	if len(reads) == 0 {
-		return
+// findAnyResourceRead returns the read of anyResourceKey that every dependency on a resource implies.
+// It has a resultDigest if all of those dependencies share one.
+func (f *footprint) findAnyResourceRead() (read dependency, isFound bool) {
+	for _, d := range f.dependencies {
+		switch {
+		case d.key == f.changeKey:
+		case !isFound:
+			read, isFound = dependency{resultDigest: d.resultDigest}, true
+		case !bytes.Equal(d.resultDigest, read.resultDigest):
+			read.resultDigest = nil
+		}
 	}
-	read := dependency{resultDigest: reads[0].resultDigest}
-	if slices.ContainsFunc(reads, func(d dependency) bool { return !bytes.Equal(d.resultDigest, read.resultDigest) }) {
-		read.resultDigest = nil
+	return read, isFound
+}
+
+// keepWrittenReads replaces f.dependencies with the stated and implied reads of the keys in writers, because no other
+// read constrains the order. It does not modify the previous array.
+func (f *footprint) keepWrittenReads(writers map[conflictKey][]int) {
+	all := *f
+	f.dependencies = nil
+	for _, d := range all.dependencies {
+		if writers[d.key] != nil {
+			f.dependencies = append(f.dependencies, d)
+		}
 	}
-	f.dependencies = slices.Clone(f.dependencies)
-	f.addDependencies(anyResourceKey[:], read)
+	if writers[anyResourceKey] != nil {
+		if read, isFound := all.findAnyResourceRead(); isFound {
+			f.addDependencies(anyResourceKey[:], read)
+		}
+	}
+	if writers[creationKey] != nil {
+		if read, isFound := all.findCreationRead(); isFound {
+			f.dependencies = append(f.dependencies, read)
+		}
+	}
 }
 
 // findCycle reports whether the changes of one claim have no order in which each precedes those that write what it reads.
@@ -42,26 +64,25 @@ func findCycle(footprints []storedFootprint) (readerIndex, writerIndex uint64, i
 		return 0, 0, false
 	}
 	footprints = slices.Clone(footprints)
+	writers := make(map[conflictKey][]int, len(footprints))
 	for offset := range footprints {
 		f := &footprints[offset]
-		read, readsCreations := f.findCreationRead()
-		if f.addAnyResourceRead(); readsCreations {
-			f.dependencies = append(slices.Clip(f.dependencies), read)
+		f.writes = f.listWrites()
+		for _, key := range f.writes {
+			writers[key] = append(writers[key], offset)
 		}
 	}
 	// readerCounts covers the changes that are not yet ordered.
-	readerCounts, writers := map[conflictKey]map[readerGroup]int{}, map[conflictKey][]int{}
+	readerCounts := map[conflictKey]map[readerGroup]int{}
 	candidates, isOrdered := make([]int, len(footprints)), make([]bool, len(footprints))
 	for offset := range footprints {
 		f := &footprints[offset]
+		f.keepWrittenReads(writers)
 		for _, d := range f.dependencies {
 			if readerCounts[d.key] == nil {
 				readerCounts[d.key] = map[readerGroup]int{}
 			}
 			readerCounts[d.key][f.getReaderGroup(d.key)]++
-		}
-		for _, key := range f.listWrites() {
-			writers[key] = append(writers[key], offset)
 		}
 		candidates[offset] = offset
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/sha256"
 	"fmt"
+	"time"
 
 	"github.com/transparency-dev/merkle/compact"
 	"github.com/transparency-dev/merkle/rfc6962"
@@ -22,6 +23,8 @@ type Entry struct {
 	// LeafHash is the RFC 6962 hash of Encoded.
 	Encoded, LeafHash []byte
 	ProposalID, KeyID signing.Digest
+	// ClaimTime is the estimated time of the execution of a claim of several entries, and otherwise 0.
+	ClaimTime time.Duration
 }
 
 var rangeFactory = &compact.RangeFactory{Hash: hashChildren}
@@ -52,6 +55,7 @@ func (l *Ledger) appendClaim(entry *pb.Entry, claim *InspectedClaim) {
 		w.EndMessage(start)
 		l.appendLeaf(entry, l.cloneBytes(w.Encoded), claim.acceptedID, claim.RequestID)
 	}
+	l.result.Entries[len(l.result.Entries)-1].ClaimTime = l.conflicts.estimateClaimTime(entry.GetClaim())
 }
 
 // beginLeaf completes entry, and starts l.writer with the fields that all entries have.

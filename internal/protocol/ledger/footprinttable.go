@@ -77,13 +77,19 @@ func (c *footprintChunk) openRecord(offset int) (entryIndex uint64, r recordRead
 	return entryIndex, r
 }
 
+// readTarget consumes a byte offset of record, and returns the shape or the resource there.
+func (c *footprintChunk) readTarget(record *recordReader) []byte {
+	target := recordReader(c.targets.data[record.readUnsigned():])
+	return target.readDelimited()
+}
+
 func (c *footprintChunk) getFootprint(offset int) storedFootprint {
 	_, firstTimeMs, _ := c.openTargets()
 	entryIndex, r := c.openRecord(offset)
 	f := footprint{entryIndex: entryIndex, decidedAtMs: firstTimeMs + r.readSigned()}
-	shape, resource := recordReader(c.targets.data[r.readUnsigned():]), recordReader(c.targets.data[r.readUnsigned():])
-	f.resource = string(resource.readDelimited())
-	f.decodeEvidence(shape.readDelimited(), r)
+	shape, resource := c.readTarget(&r), c.readTarget(&r)
+	f.resource = string(resource)
+	f.decodeEvidence(shape, r)
 	return storedFootprint{footprint: f, state: footprintState(c.states.data[offset])}
 }
 

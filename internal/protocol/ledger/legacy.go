@@ -76,7 +76,10 @@ func (l *Ledger) executeLegacy(header *pb.BlockHeader, batch *Batch) *Result {
 
 func convertEntries(entries []legacy.Entry) (converted []Entry) {
 	for _, entry := range entries {
-		converted = append(converted, Entry(entry))
+		converted = append(converted, Entry{
+			Entry: entry.Entry, Encoded: entry.Encoded, LeafHash: entry.LeafHash,
+			ProposalID: entry.ProposalID, KeyID: entry.KeyID,
+		})
 	}
 	return converted
 }

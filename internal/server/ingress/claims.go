@@ -32,11 +32,14 @@ type ClaimSubmitter struct {
 	bytesByClient map[string]int
 	// reservedBytesByClient is the disk space of the claims that were admitted since the hot window became full.
 	reservedBytesByClient map[string]uint64
+	pacer                 *claimPacer
 }
 
 // NewClaimSubmitter returns a ClaimSubmitter with an empty queue.
 func NewClaimSubmitter(config Config) *ClaimSubmitter {
-	return &ClaimSubmitter{config: config, bytesByClient: map[string]int{}, reservedBytesByClient: map[string]uint64{}}
+	return &ClaimSubmitter{
+		config: config, bytesByClient: map[string]int{}, reservedBytesByClient: map[string]uint64{}, pacer: newClaimPacer(),
+	}
 }
 
 // Claim is a claim with a valid signature.
@@ -45,6 +48,7 @@ type Claim struct {
 	client      string
 	expiresAtMs int64
 	encoded     []byte
+	entryCount  int
 	isQuery     bool
 	// answeredIndex is set if the log already has the claim's entry.
 	answeredIndex *uint64
@@ -58,6 +62,7 @@ func (s *ClaimSubmitter) PrepareClaim(signed *pb.SignedClaim) (*Claim, error) {
 		return nil, ErrCatchingUp
 	}
 	claim := &Claim{client: signed.GetClaim().GetClient(), expiresAtMs: signed.GetExpiresAtMs(), encoded: signing.Marshal(signed)}
+	claim.entryCount = len(signed.GetClaim().GetEntryIndexes())
 	claim.isQuery = signed.GetClaim().GetKind() == pb.ClaimKind_CLAIM_KIND_QUERY
 	inspected := ledger.InspectClaims(s.config.Finalized.GetGovernance().Log, claim.encoded)[0]
 	if errors.Is(inspected.Err, ledger.ErrClaimant) {
@@ -114,6 +119,12 @@ type queuedClaim struct {
 	queuedAt time.Duration
 	// sentSequence is the latest ballot that carried the claim, or 0.
 	sentSequence uint64
+	// isHeld belongs to the claimPacer.
+	isHeld bool
+}
+
+func (s *ClaimSubmitter) awaitsBallot(claim *queuedClaim) bool {
+	return !claim.isHeld && s.config.Outbox.IsSettled(claim.sentSequence)
 }
 
 // addClaim lets no client hold more than the free space, so that a flood leaves room for the others.
@@ -130,6 +141,7 @@ func (s *ClaimSubmitter) addClaim(claim *queuedClaim) error {
 	}
 	s.claims, s.byteCount = append(s.claims, claim), s.byteCount+costBytes
 	s.bytesByClient[claim.client] += costBytes
+	s.pacer.addClaim(claim, claim.queuedAt)
 	return nil
 }
 
@@ -156,8 +168,7 @@ func (s *ClaimSubmitter) reserveDiskSpace(claim *Claim) error {
 
 // HasUnsent reports whether a claim waits for a ballot.
 func (s *ClaimSubmitter) HasUnsent() bool {
-	return s.config.Outbox.AllowsClaimsAndActions() &&
-		slices.ContainsFunc(s.claims, func(claim *queuedClaim) bool { return s.config.Outbox.IsSettled(claim.sentSequence) })
+	return s.config.Outbox.AllowsClaimsAndActions() && slices.ContainsFunc(s.claims, s.awaitsBallot)
 }
 
 // TakeUnsent returns the encoded claims for the ballot with this sequence, and a bound of their size in it.
@@ -167,7 +178,7 @@ func (s *ClaimSubmitter) TakeUnsent(sequence uint64) (encodedClaims [][]byte, by
 		return nil, 0
 	}
 	for _, claim := range s.claims {
-		if !s.config.Outbox.IsSettled(claim.sentSequence) {
+		if !s.awaitsBallot(claim) {
 			continue
 		}
 		if byteCount+claim.getCostBytes() > ballot.MaxClaimBytes {
@@ -182,6 +193,7 @@ func (s *ClaimSubmitter) TakeUnsent(sequence uint64) (encodedClaims [][]byte, by
 // HandleFinalized answers the claims of a finalized block.
 // It ignores what the ledger rejected in other validators' ballots, which may have altered the signature.
 func (s *ClaimSubmitter) HandleFinalized(result *ledger.Result) {
+	s.chargeClients(result)
 	if len(s.claims) == 0 {
 		return
 	}
@@ -208,8 +220,17 @@ func (s *ClaimSubmitter) HandleFinalized(result *ledger.Result) {
 		}
 		return isFinished
 	})
-	if s.HasUnsent() {
+	if s.pacer.releaseClaims(s.config.GetElapsed()); s.HasUnsent() {
 		s.config.Outbox.RequestBallot()
+	}
+}
+
+// chargeClients charges nothing while the validator catches up, because those blocks are old.
+func (s *ClaimSubmitter) chargeClients(result *ledger.Result) {
+	for _, entry := range result.Entries {
+		if entry.ClaimTime > 0 && s.config.CheckReadiness() == nil {
+			s.pacer.chargeClient(entry.Entry.GetClaim().GetClaim().GetClient(), entry.ClaimTime, s.config.GetElapsed())
+		}
 	}
 }
 
@@ -226,6 +247,7 @@ func (s *ClaimSubmitter) checkBlockSpace(claim *queuedClaim) error {
 }
 
 // Reconcile abandons the claims that were not ordered in time, so that their clients turn to another validator.
+// It also releases the held claims whose client has a share again.
 func (s *ClaimSubmitter) Reconcile() {
 	if len(s.reservedBytesByClient) > 0 && !s.config.Store.GetWindowUsage().IsFull {
 		clear(s.reservedBytesByClient)
@@ -235,9 +257,13 @@ func (s *ClaimSubmitter) Reconcile() {
 		s.finishClaim(s.claims[0], 0, fmt.Errorf("%w: the claim was not ordered in time", ErrUnavailable))
 		s.claims = slices.Delete(s.claims, 0, 1)
 	}
+	if s.pacer.releaseClaims(s.config.GetElapsed()) {
+		s.config.Outbox.RequestBallot()
+	}
 }
 
 func (s *ClaimSubmitter) finishClaim(claim *queuedClaim, index uint64, err error) {
+	s.pacer.removeClaim(claim)
 	s.byteCount -= claim.getCostBytes()
 	if s.bytesByClient[claim.client] -= claim.getCostBytes(); s.bytesByClient[claim.client] == 0 {
 		delete(s.bytesByClient, claim.client)
