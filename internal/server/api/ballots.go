@@ -66,6 +66,7 @@ func (b *Backend) attachBallots(ctx context.Context, certificate *pb.Certificate
 			}
 			batch, batchHeight = blocks, height
 		}
+		getPacedReader(ctx).chargeBytes(decodingFactor * proto.Size(batch[height-batchHeight]))
 		return batch[height-batchHeight], nil
 	}
 	return verify.New(b.Log).AttachBallots(certificate, getBlock)

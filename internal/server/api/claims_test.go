@@ -132,3 +132,26 @@ func TestEachFailureIsRecordedUntilTheClaimIsApplied(t *testing.T) {
 		t.Errorf("notes are %q, expected %q", notes, expected)
 	}
 }
+
+func TestSearchForAClaimScansNoLaterEntryBeforeItAnswers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	decision := require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Valid)))
+	require.NoError(t, c.claimChanges(c.client, "run", decision))
+	first := require.Value(c.client.RecordResult(c.ctx, "run", false, "quota", decision.Index))
+	second := require.Value(c.client.RecordResult(c.ctx, "run", false, "timeout", decision.Index))
+	id := signing.HashAcceptedClaim(first.GetClaim())
+	query := &pb.SearchQuery{ProposalId: id[:]}
+	page := require.Value(c.client.ListServices()[0].Search(c.ctx, &pb.SearchRequest{Query: query}))
+	if matchCount := len(page.GetCertificates()); matchCount != 1 || page.GetNextIndex() != first.Index+1 {
+		t.Errorf("the page has %d matches and ends at %d, expected 1 and %d", matchCount, page.GetNextIndex(), first.Index+1)
+	}
+	var indexes []uint64
+	for found, err := range c.client.Search(c.ctx, query, 0) {
+		require.NoError(t, err)
+		indexes = append(indexes, found.Index)
+	}
+	if expected := []uint64{first.Index, second.Index}; !slices.Equal(indexes, expected) {
+		t.Errorf("the search found %d, expected %d", indexes, expected)
+	}
+}

@@ -140,6 +140,7 @@ func (l *limiter) abortLargestHolder(requester usage, getAmount func(usage) int6
 }
 
 // acquireScanSlot waits instead of refusing, because one new entry wakes all of a client's followers at once.
+// A paced read then waits for its quota again, because the reads before it are charged only when they end.
 func (l *lease) acquireScanSlot(ctx context.Context, procedure string) (release func(), err error) {
 	key := scanKey{client: l.client, procedure: procedure}
 	l.limiter.mutex.Lock()
@@ -150,6 +151,10 @@ func (l *lease) acquireScanSlot(ctx context.Context, procedure string) (release 
 	}
 	l.limiter.mutex.Unlock()
 	if err := slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	if err := getPacedReader(ctx).waitForQuota(ctx); err != nil {
+		slots.Release(1)
 		return nil, err
 	}
 	return func() { slots.Release(1) }, nil

@@ -156,5 +156,7 @@ func retrieveEvidence(ctx context.Context, backend *Backend, entry *pb.Entry) (*
 	if err != nil {
 		return nil, fmt.Errorf("restore the evidence of entry %d: %w", entry.GetIndex(), err)
 	}
+	pullBytes := shardRequestBytes * backend.Log.Committee.GetFaultTolerance()
+	getPacedReader(ctx).chargeBytes(pullBytes + decodingFactor*int(restored.GetSize()))
 	return restored.GetEvidence(), nil
 }

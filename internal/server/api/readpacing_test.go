@@ -2,7 +2,9 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -117,6 +119,64 @@ func TestReadsShareOnlyAConfirmationThatHasNotBegun(t *testing.T) {
 					t.Errorf("confirmation %d gave the freshness %d, expected %d", index, freshness, expected.freshness)
 				}
 			}
+		}
+	})
+}
+
+func TestHeavyReadersShareOneRate(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, duration = 12, 10 * time.Second
+		send, read := newPacedHandler(maxRangeBytes), connect.NewRequest(&pb.ReadLogRequest{})
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
+		defer cancel()
+		var reads sync.WaitGroup
+		var totalBytes atomic.Int64
+		for index := range clientCount {
+			reads.Go(func() {
+				for ctx.Err() == nil {
+					if _, err := send(ctx, fmt.Sprint("heavy-", index), read); err == nil {
+						totalBytes.Add(maxRangeBytes)
+					}
+				}
+			})
+		}
+		for ctx.Err() == nil {
+			time.Sleep(time.Second / 2)
+			if delay := require.Value(send(t.Context(), "follower", read)); delay != 0 {
+				t.Errorf("a client within its reserved rate waited for %v, expected 0", delay)
+			}
+		}
+		reads.Wait()
+		expected := sharedRateFactor * pacedBytesPerSecond * (duration + readquota.BurstTime).Seconds()
+		if ratio := float64(totalBytes.Load()) / expected; ratio < 0.8 || ratio > 1.25 {
+			t.Errorf("%d clients read %d bytes, expected about %.0f", clientCount, totalBytes.Load(), expected)
+		}
+	})
+}
+
+func TestScansWaitForTheChargesOfEarlierOnes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		// Each scan has an empty response, and costs the quota of 100 ms. All arrive before the first is charged.
+		const scanCount, scanCost = 400, 100 * time.Millisecond
+		limiter := newLimiter(usage{requestCount: scanCount})
+		scan := func(ctx context.Context, _ connect.AnyRequest) (connect.AnyResponse, error) {
+			defer require.Value(require.Value(limiter.acquireLease("heavy", 0, nil)).acquireScanSlot(ctx, "Search"))()
+			time.Sleep(time.Millisecond)
+			getPacedReader(ctx).chargeBytes(int(scanCost.Seconds() * pacedBytesPerSecond))
+			return connect.NewResponse(&pb.SearchResponse{}), nil
+		}
+		handle, startedAt := newReadPacer(4).paceReads(scan), time.Now()
+		ctx := context.WithValue(t.Context(), callerKey{}, caller{client: &genesis.Client{Name: "heavy"}})
+		var reads sync.WaitGroup
+		for range scanCount {
+			reads.Go(func() { require.Value(handle(ctx, connect.NewRequest(&pb.SearchRequest{}))) })
+		}
+		reads.Wait()
+		expected := (scanCount-2*maxConcurrentScans)*scanCost - readquota.BurstTime
+		if duration := time.Since(startedAt); duration < expected {
+			t.Errorf("%d scans took %v, expected at least %v", scanCount, duration, expected)
 		}
 	})
 }

@@ -89,20 +89,20 @@ func (s *service) hasIndexedMatch(ctx context.Context, query *pb.SearchQuery) bo
 	if err != nil {
 		return false
 	}
-	entry, _, err := backend.findOnlyCandidate(ctx, query, getLogSize(view))
-	return err == nil && entry != nil
+	entry, _, err := backend.findIndexedCandidate(ctx, query, getLogSize(view))
+	return err == nil && entry != nil && entry.GetClaim() == nil
 }
 
-// findOnlyCandidate returns the only entry below endIndex that can match query, if the store's index has it.
-// Otherwise it returns nil, and the end of the entries that a search must examine.
-func (b *Backend) findOnlyCandidate(ctx context.Context, query *pb.SearchQuery, endIndex uint64) (_ *pb.Entry, searchEndIndex uint64, _ error) {
+// findIndexedCandidate returns the entry below endIndex that the store's index has for query, or nil, and the end of the
+// entries that a search must examine. Unless the entry is a claim, no other one can match.
+func (b *Backend) findIndexedCandidate(ctx context.Context, query *pb.SearchQuery, endIndex uint64) (_ *pb.Entry, searchEndIndex uint64, _ error) {
 	index, isFound, err := b.Replica.GetArchive().NewReader().FindIndexed(query, math.MaxUint64)
 	if err != nil || !isFound || index >= endIndex {
 		return nil, min(index, endIndex), err
 	}
 	entry, err := b.readEntry(ctx, index)
 	if errors.Is(err, archive.ErrPruned) || entry.GetClaim() != nil { // Equal claims, such as two failures of one attempt, share an ID.
-		return nil, endIndex, nil
+		return entry, endIndex, nil
 	}
 	return entry, 0, err
 }
@@ -129,13 +129,19 @@ func appendReceipts(response *pb.SearchResponse, indexes []uint64, deadline time
 }
 
 // searchLog examines entries from firstIndex until it has maxCount matches, reaches endIndex, or deadline has passed.
+// A paced read also ends when its client has used its quota.
 func (b *Backend) searchLog(ctx context.Context, query *pb.SearchQuery, firstIndex, endIndex uint64, maxCount int, deadline time.Time) (archive.SearchResult, error) {
 	total := archive.SearchResult{NextIndex: endIndex}
-	entry, limit, err := b.findOnlyCandidate(ctx, query, endIndex)
+	entry, limit, err := b.findIndexedCandidate(ctx, query, endIndex)
 	if err != nil {
 		return total, err
 	}
-	if entry != nil && entry.GetIndex() >= firstIndex && search.Matches(query, entry) {
+	switch {
+	case entry == nil || entry.GetIndex() < firstIndex:
+	case entry.GetClaim() != nil: // A gate needs only the first match, so the later entries are left to the next page.
+		limit = entry.GetIndex() + 1
+		total.NextIndex = limit
+	case search.Matches(query, entry):
 		total.Indexes = []uint64{entry.GetIndex()}
 	}
 	for next := firstIndex; next < limit; {
@@ -152,7 +158,9 @@ func (b *Backend) searchLog(ctx context.Context, query *pb.SearchQuery, firstInd
 			return total, err
 		}
 		total.Indexes, next = append(total.Indexes, step.Indexes...), step.NextIndex
-		if next < limit && (len(total.Indexes) >= maxCount || time.Now().After(deadline)) {
+		reader := getPacedReader(ctx)
+		reader.chargeBytes(decodingFactor*step.ScannedBytes + foundReceiptBytes*len(step.Indexes))
+		if next < limit && (len(total.Indexes) >= maxCount || time.Now().After(deadline) || reader.getDelay() > 0) {
 			total.NextIndex = next
 			break
 		}

@@ -30,6 +30,8 @@ const (
 type SearchResult struct {
 	Indexes   []uint64
 	NextIndex uint64
+	// ScannedBytes is the size of the entries that were decoded.
+	ScannedBytes int
 }
 
 type searcher struct {
@@ -190,7 +192,7 @@ func (s *searcher) scanEntries(entries [][]byte) error {
 		if err != nil {
 			return err
 		}
-		if s.isAfterRange(entry.GetLedgerTimeMs()) {
+		if s.ScannedBytes += len(encoded); s.isAfterRange(entry.GetLedgerTimeMs()) {
 			s.NextIndex = s.endIndex
 		}
 		if s.isDone() {
