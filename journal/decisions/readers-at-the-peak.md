@@ -62,7 +62,7 @@ The reader got 4.4 to 4.5 million entries in 10 s in all three, against 9.2 to 1
 | A limit on concurrent handlers | Not built. HTTP and TLS take most of a read's time, outside any slot |
 | Reservations in the bucket | Not built. A flood of canceled calls would leave a debt of hours. Calls wait in turn instead, and pay when they start |
 | A refusal instead of a wait | Not built. A client takes a refusal for an overload, and would also change how it submits |
-| A limit for all readers together | Not built. Eight heavy clients can still fill a validator |
+| A limit for all readers together | [Built later](../measurements/further-hard-cases.md#reads), because eight heavy clients could fill a validator |
 
 Concurrent reads also share one callback on the loop, so its queue has at most one for all readers. Its gain was not measured.
 
