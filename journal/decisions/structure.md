@@ -65,7 +65,7 @@ The README's command must pass within 12 GB (V6-15). We sampled the anonymous re
 | `examples/agent`, `examples/executor`, `gateway`, `lab/chaos` | 4 | 1.3 | Whole; the largest process, probably of their `go build` |
 | `server/node` | 4 | 0.8 | One whole run and one partial |
 | `store/storage` | 12 | 0.7 | Whole |
-| The others that we ran | 4 or 12 | At most 0.5 | About 25 small packages were not run |
+| The others that we ran | 4 or 12 | At most 0.5 | About 30 small packages were not run |
 
 **The wrong guess** was that the simulator and `storage` were still the problem. Both were bounded, and the archive's tests leaked: package `testing` retains the cleanup functions of a parallel test until all have ended, and each referred to a cluster with its files in memory.
 `require.Cleanup` drops the reference. The run took 66 s before and 65 s after.
