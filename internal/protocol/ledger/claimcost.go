@@ -37,7 +37,7 @@ func (c *conflictState) estimateClaimTime(answer *pb.ClaimRecord) time.Duration 
 		_, record := chunk.openRecord(offset)
 		record.readSigned()
 		shape, resource := chunk.readTarget(&record), chunk.readTarget(&record)
-		total += claimTimePerFootprint + time.Duration(len(shape)) * claimTimePerShapeByte
+		total += claimTimePerFootprint + time.Duration(len(shape))*claimTimePerShapeByte
 		total += time.Duration(bytes.Count(resource, []byte("/"))) * claimTimePerAncestor
 	}
 	return total
