@@ -5,6 +5,7 @@
 | ID | State | Bug |
 |---|---|---|
 | [V6-320](v6-320-emergency-needs-the-signer.md) | Closed | no emergency change passed while the signer of the executor's key was down |
+| [V6-301](v6-301-policy-compiled-in-each-call.md) | Closed | a restarted agent compiled a policy in each concurrent call |
 | [V6-300](v6-300-repeated-dissent-without-rationale.md) | Closed | a dissent that outlasted its epoch could lose its rationale |
 | [V6-240](v6-240-vote-latency-under-load.md) | Closed | under load, proposals were widened as late although their judges were on time |
 | [V6-210](v6-210-parked-tasks-keep-decided-proposals.md) | Closed | a parked task kept the decided proposals of 32 s in memory |
