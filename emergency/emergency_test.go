@@ -207,6 +207,32 @@ func TestOnlyAChangeThatDeletesNothingPasses(t *testing.T) {
 	}
 }
 
+func TestKubernetesContentCannotHideTheTypeOfItsResource(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.applyOperation(&pb.Operation{Body: &pb.Operation_AddEmergencyAction{AddEmergencyAction: "kubernetes.create"}})
+	require.NoError(t, f.RefreshConfiguration(t.Context(), f))
+	const policyResource = "kubernetes/prod/team/networkpolicies.networking.k8s.io/peers"
+	for _, test := range []struct {
+		action, resource string
+		expected         error
+	}{
+		{"kubernetes.update", policyResource, nil},
+		{"kubernetes.create", "kubernetes/prod/team/services/web", nil},
+		{"kubernetes.update", "kubernetes/prod/team/statefulsets.apps/db", genesis.ErrMayDelete},
+		{"kubernetes.update", policyResource + "/../../statefulsets.apps/db", genesis.ErrMayDelete},
+		{"kubernetes.create", "kubernetes/prod/_/persistentvolumes/data", genesis.ErrMayDelete},
+	} {
+		change := &pb.Change{
+			Action: test.action, Resource: test.resource,
+			Content: `{"api_version":"networking.k8s.io/v1","kind":"NetworkPolicy"}`,
+		}
+		if err := f.passChange(f.signChange(change)); !errors.Is(err, test.expected) {
+			t.Errorf("%v has the error %v, expected %v", change, err, test.expected)
+		}
+	}
+}
+
 func TestDirectoryTrustsOnlyTheNewestOperators(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -38,9 +39,11 @@ var (
 	ruleActions = []string{
 		"access.grant", "access.revoke", "firewall.add_rule", "firewall.remove_rule", "firewall.update_metadata",
 	}
-	ruleKinds = []string{
-		"networking.k8s.io/v1 NetworkPolicy", "rbac.authorization.k8s.io/v1 RoleBinding",
-		"rbac.authorization.k8s.io/v1 ClusterRoleBinding",
+	// ruleKinds maps an API version and a kind to their type in the name of a resource.
+	ruleKinds = map[string]string{
+		"networking.k8s.io/v1 NetworkPolicy":              "networkpolicies.networking.k8s.io",
+		"rbac.authorization.k8s.io/v1 RoleBinding":        "rolebindings.rbac.authorization.k8s.io",
+		"rbac.authorization.k8s.io/v1 ClusterRoleBinding": "clusterrolebindings.rbac.authorization.k8s.io",
 	}
 )
 
@@ -92,13 +95,17 @@ func ValidateEmergency(authorization *pb.EmergencyAuthorization) error {
 func (l *Log) CheckEmergencyChange(change *pb.Change) error {
 	action, content := change.GetAction(), gjson.Parse(change.GetContent())
 	isDestroyed := func(name string) bool { return name == "*" || strings.HasPrefix(name, DeletionPrefix) }
+	objectType := getKubernetesType(change.GetResource())
+	ruleType, isRuleKind := ruleKinds[content.Get("api_version").Str+" "+content.Get("kind").Str]
 	isRuleObject := (action == "kubernetes.create" || action == "kubernetes.update") &&
-		slices.Contains(ruleKinds, content.Get("api_version").Str+" "+content.Get("kind").Str)
+		isRuleKind && (objectType == "" || objectType == ruleType)
 	switch {
 	case isDeletingAction(l.Configuration, action):
 		return fmt.Errorf("%w, and the action %q can be one", ErrMayDelete, action)
 	case slices.ContainsFunc(ListKubernetesNames(change), isDestroyed):
 		return fmt.Errorf("%w, and this change can destroy an object in kubernetes.affects", ErrMayDelete)
+	case objectType == "persistentvolumes": // Only the webhook's changes are certain to have kubernetes.affects.
+		return fmt.Errorf("%w, and a write of a PersistentVolume can destroy its data", ErrMayDelete)
 	case content.Get("terraform").Exists():
 		return fmt.Errorf("%w, and this change is part of a Terraform plan, which can have one", ErrMayDelete)
 	case isRuleObject, slices.Contains(ruleActions, action),
@@ -107,6 +114,14 @@ func (l *Log) CheckEmergencyChange(change *pb.Change) error {
 	}
 	return fmt.Errorf("%w, and configuration %d does not list %q among the emergency actions, which delete nothing",
 		ErrMayDelete, l.Sequence, action)
+}
+
+// getKubernetesType returns TYPE for the resource kubernetes/CLUSTER/NAMESPACE/TYPE/..., and otherwise "".
+func getKubernetesType(resource string) string {
+	if segments := strings.Split(path.Clean(resource), "/"); len(segments) > 3 && segments[0] == "kubernetes" {
+		return segments[3]
+	}
+	return ""
 }
 
 // isDeletingAction is also true for an action that shares a policy with the deletion of data.

@@ -1,7 +1,7 @@
 # Trial of the runbooks
 
 A model that wrote none of the code followed four pages on real processes, each before it read that part's code: [emergency changes](../../docs/operations/emergency.md), [keys](../../docs/operations/keys.md),
-[slow validators](../../docs/operations/slow-validators.md) and [upgrading](../../docs/operations/upgrading.md). The binary was de5f1f87, with the fix below in the later runs. Everything shared 2 CPUs of a busy machine. All times are from single runs.
+[slow validators](../../docs/operations/slow-validators.md) and [upgrading](../../docs/operations/upgrading.md). The binary was de5f1f87, with the fix of V6-320 in the later runs. Everything shared 2 CPUs of a busy machine. All times are from single runs.
 
 ## What failed
 
@@ -11,7 +11,7 @@ A model that wrote none of the code followed four pages on real processes, each 
 | The upgrade's commands did not wait for the restarted validator. `--can-stop` passed for the next one at once, and two of 8 were down together | The page now waits for `/readyz` |
 | One of four slow leaders was not named. It was replaced 0.37 s after the delay began, with 4 validators and `f` = 0. A finding needs two late samples on half of the validators | Stated as a limit. The p99 of those 5 s was 0.54 s |
 | A gateway was killed during an emergency call. After `record --claim-id`, other instances answered `completed`, but that one still `unknown`, from its own record | The page now names `record FILE --emergency`, after which it answers `completed` |
-| A gate passed a hand-written `kubernetes.update` of a PersistentVolume that stated the kind NetworkPolicy. After `--add-emergency-action kubernetes.update`, it also passed one that set the reclaim policy `Delete` and omitted `kubernetes.affects`. Two operators had signed each | Not changed: a gate never sees what is applied, whereas the webhook computes both members. The page now says so |
+| A gate passed a hand-written `kubernetes.update` of a PersistentVolume that stated the kind NetworkPolicy. After `--add-emergency-action kubernetes.update`, it also passed one that set the reclaim policy `Delete` and omitted `kubernetes.affects`. Two operators had signed each | Fixed: [V6-321](../bugs/v6-321-content-hides-a-volume.md). A gate still cannot see what is applied, and the page now says so |
 | The escalation of a call stayed open after its emergency pass | The page says to deny it. Approving it forwarded nothing again |
 | The page's injected delay outlasted `bench`, so the next example showed two slow validators | The page says to restart `dev` |
 | With its attestor's Vault down, a proposer sees only a TLS error. The attestor's log has the cause | Stated on the page |
