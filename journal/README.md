@@ -226,6 +226,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Faults on real processes with protocol version 6](measurements/faults-on-version-6.md)
 - [Faults after the redesigns of version 6](measurements/faults-after-the-redesigns.md)
 - [Checks after the last fix](measurements/final-checks.md)
+- [Further hard cases: large claims, scans and unusual proposals](measurements/further-hard-cases.md)
 - [History on an S3 server, and an index of a billion entries](measurements/history-on-s3.md)
 - [Latency on separate machines](measurements/latency.md)
 - [Three reproductions of loss that did not pass at 658a0ecf](measurements/loss-reproductions.md)
