@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"container/list"
 	"fmt"
 	"sync"
 
@@ -20,8 +19,6 @@ type heldBundle struct {
 	manifestDigest signing.Digest
 	// isReplaced is set once bytes that match the shard root have replaced a wrong packing.
 	isReplaced bool
-	// spoolElement is the record's element of spool.candidates, or nil.
-	spoolElement *list.Element
 	// isLost is set from the time at which the loop sees readErr until holdBundle.
 	isLost bool
 
@@ -83,7 +80,7 @@ func (s *Service) dropUnreadableBundle(r *record) {
 
 // loadBundle returns the packed form of h, and its contents if needsContents. It runs outside the loop.
 // A read of the spool may fail once the attempt is released.
-func (c *codec) loadBundle(h *heldBundle, needsContents bool) (*verifiedBundle, *bundle.Bundle, error) {
+func (h *heldBundle) loadBundle(maxBundleBytes uint64, needsContents bool) (*verifiedBundle, *bundle.Bundle, error) {
 	h.mutex.Lock()
 	verified, extent := h.resident, h.extent
 	h.mutex.Unlock()
@@ -92,7 +89,7 @@ func (c *codec) loadBundle(h *heldBundle, needsContents bool) (*verifiedBundle, 
 		if err != nil {
 			return nil, nil, h.recordReadError(extent, err)
 		}
-		uncached := codec{maxBundleBytes: c.maxBundleBytes, cache: &itemCache{}}
+		uncached := codec{maxBundleBytes: maxBundleBytes, cache: &itemCache{}}
 		verified, unpacked, err := uncached.unpackWithSalt(data, extent.salt, h.manifestDigest[:])
 		if err != nil {
 			return nil, nil, h.recordReadError(extent, fmt.Errorf("unpack a bundle from the spool: %w", err))
@@ -132,7 +129,7 @@ func (s *Service) dropPackedBundle(r *record) {
 	case held.resident == nil:
 		s.spool.releaseExtent(held.extent)
 	default:
-		s.spool.removeCandidate(held)
+		s.spool.removeCandidate(r)
 		s.shrinkRecord(r, held.resident.heldBytes)
 	}
 }
@@ -169,12 +166,13 @@ func (s *Service) RecycleBundle(attemptID signing.Digest) (unpack func() (*bundl
 // DetachBundle stops accounting for the bundle that HandleBundle delivered, and lets its packed form move to the spool.
 // The attempt must not have been released. unpack returns a new copy. recycle may be called once, and reuses the memory
 // of the delivered one, whose contents nothing may read afterwards. Both are safe for concurrent use.
+// Neither refers to the Service, because a judge call keeps them after the end of the epoch.
 func (s *Service) DetachBundle(attemptID signing.Digest) (unpack func() (*bundle.Bundle, error), recycle func()) {
 	r := s.records[attemptID]
-	buffer, held := s.dropContents(r), r.held
+	buffer, held, maxBundleBytes := s.dropContents(r), r.held, s.codec.maxBundleBytes
 	s.spool.addCandidate(r)
 	return func() (*bundle.Bundle, error) {
-		_, unpacked, err := s.codec.loadBundle(held, true)
+		_, unpacked, err := held.loadBundle(maxBundleBytes, true)
 		return unpacked, err
 	}, func() { recycleBuffer(buffer) }
 }

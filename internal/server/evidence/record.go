@@ -43,6 +43,8 @@ type record struct {
 
 	// held is nil until the record has a verified bundle.
 	held *heldBundle
+	// spoolElement is the record's element of spool.candidates, or nil.
+	spoolElement *list.Element
 	// contents is what the Handler received, until RecycleBundle.
 	contents   contents
 	hasShard   bool

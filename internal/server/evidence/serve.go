@@ -65,7 +65,7 @@ func (s *Service) serveBundle(peer int, r *record, response *pb.PullResponse) {
 			if held == nil {
 				return
 			}
-			verified, _, err := s.codec.loadBundle(held, false)
+			verified, _, err := held.loadBundle(s.codec.maxBundleBytes, false)
 			if err == nil && !s.config.Store.GetRedactions().ContainsAnyItem(verified.manifest) {
 				response.Packed, response.Salt = verified.getPackedBytes(), verified.salt
 			}

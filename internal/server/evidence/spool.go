@@ -94,16 +94,16 @@ func (p *spool) followHeap(freeHeapBytes int64) {
 }
 
 func (p *spool) addCandidate(r *record) {
-	if held := r.held; held.resident != nil && held.spoolElement == nil {
-		held.spoolElement, p.residentBytes = p.candidates.PushBack(r), p.residentBytes+held.resident.heldBytes
+	if held := r.held; held.resident != nil && r.spoolElement == nil {
+		r.spoolElement, p.residentBytes = p.candidates.PushBack(r), p.residentBytes+held.resident.heldBytes
 		p.meanPackedBytes += uint64(held.packedSize)/spoolSampleCount - p.meanPackedBytes/spoolSampleCount
 	}
 }
 
-func (p *spool) removeCandidate(held *heldBundle) {
-	if held.spoolElement != nil {
-		p.candidates.Remove(held.spoolElement)
-		held.spoolElement, p.residentBytes = nil, p.residentBytes-held.resident.heldBytes
+func (p *spool) removeCandidate(r *record) {
+	if r.spoolElement != nil {
+		p.candidates.Remove(r.spoolElement)
+		r.spoolElement, p.residentBytes = nil, p.residentBytes-r.held.resident.heldBytes
 	}
 }
 

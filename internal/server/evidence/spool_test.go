@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"runtime"
 	"strings"
 	"testing"
+	"weak"
 
 	"google.golang.org/protobuf/proto"
 
@@ -114,6 +116,21 @@ func TestSpooledBundleIsUnpackedCheckedAndServed(t *testing.T) {
 	f.nodes[0].isStopped, f.nodes[2].isStopped = true, true // Too few shards remain.
 	f.requireFor(10*requireInterval, last, f.getAllValidators(), false, f.nodes[3])
 	f.nodes[3].expectComplete(last)
+}
+
+func TestDetachedBundleKeepsNoServiceReachable(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	reader, s := c.nodes[1], c.nodes[0].pushNewBundle(sharedItem)
+	reader.Retain(s.id)
+	unpack, recycle := reader.DetachBundle(s.id)
+	service, spool := weak.Make(reader.Service), weak.Make(reader.spool)
+	if runtime.GC(); service.Value() != nil || spool.Value() != nil {
+		t.Errorf("reachable: the Service %t, its spool %t; expected neither", service.Value() != nil, spool.Value() != nil)
+	}
+	if recycle(); !proto.Equal(require.Value(unpack()).GetEvidence(), s.bundle.GetEvidence()) {
+		t.Error("the unpacked bundle differs from the pushed one")
+	}
 }
 
 func TestSpoolFreesEachSegmentWithItsLastBundle(t *testing.T) {

@@ -220,7 +220,7 @@ func (s *Service) deriveShard(encoding *pb.Encoding, verified *verifiedBundle) (
 func (v *verification) unpackInput() bool {
 	outcome := &v.result
 	if v.input.held != nil {
-		outcome.verified, _, outcome.err = v.service.codec.loadBundle(v.input.held, false)
+		outcome.verified, _, outcome.err = v.input.held.loadBundle(v.service.codec.maxBundleBytes, false)
 		outcome.isHeld = outcome.err == nil
 		return outcome.isHeld
 	}

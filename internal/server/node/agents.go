@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/resumable"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/judgeusage"
@@ -18,11 +20,16 @@ import (
 // agentCalls keeps judge calls and their results across the sessions and epochs of a process, so that the next replica resumes them.
 type agentCalls struct {
 	*resumable.Calls
-	// retired holds the routers of the epochs that have ended.
-	retired []*remote.Router
+	// closings has a goroutine for each open router of an epoch that has ended. The end of lifetime closes them all.
+	closings sync.WaitGroup
+	lifetime context.Context
+	cancel   context.CancelFunc
 }
 
-func newAgentCalls() *agentCalls { return &agentCalls{Calls: resumable.NewCalls()} }
+func newAgentCalls() *agentCalls {
+	lifetime, cancel := context.WithCancel(context.Background())
+	return &agentCalls{Calls: resumable.NewCalls(), lifetime: lifetime, cancel: cancel}
+}
 
 // judgeCase is RunCall for the case c. It returns a failure only once: the router reports that as an abstention,
 // and a voter that asks again has established that the call may be repeated.
@@ -35,16 +42,17 @@ func (a *agentCalls) judgeCase(ctx context.Context, c *justification.Case, mayRe
 	return judgment, err
 }
 
-// retireRouter closes the router once its calls have ended.
+// retireRouter closes the router once its calls have ended, and then keeps no reference to it.
 func (a *agentCalls) retireRouter(router *remote.Router, callTimeout time.Duration) {
-	a.retired = append(a.retired, router)
-	time.AfterFunc(callTimeout, router.Close)
+	a.closings.Go(func() {
+		clock.Sleep(a.lifetime, callTimeout)
+		router.Close()
+	})
 }
 
 func (a *agentCalls) closeRouters() {
-	for _, router := range a.retired {
-		router.Close()
-	}
+	a.cancel()
+	a.closings.Wait()
 }
 
 // getCallTimeout exceeds the judge timeout, because a later verdict still replaces the abstention.

@@ -44,6 +44,9 @@ const shutdownTimeout = 100 * time.Millisecond
 const closeTimeout = 20 * time.Second
 
 // node holds what outlives a session, for one epoch.
+//
+// Invariant: no field refers to the replica, the loop or the transport of a session that has ended. Judge calls and API
+// calls keep a node reachable after its epoch, and a replica's backlog would count against the next one's memory budget.
 type node struct {
 	config     Config
 	fileSystem vfs.FS
@@ -97,7 +100,7 @@ type node struct {
 	backend atomic.Pointer[api.Backend]
 	// sentBytes counts what the process has sent to peers and clients.
 	sentBytes *atomic.Uint64
-	// peerVersions is that of the latest session, or nil.
+	// peerVersions is that of the running session, or nil.
 	peerVersions atomic.Pointer[transport.VersionMonitor]
 }
 

@@ -149,8 +149,10 @@ func (n *node) runSession(ctx context.Context) error {
 	var delivery sync.WaitGroup
 	defer delivery.Wait()
 	delivery.Go(func() { n.deliverEpochs(ctx, peerTransport.IsConnected) })
-	n.peerVersions.Store(transport.NewVersionMonitor(peerTransport))
-	delivery.Go(func() { n.peerVersions.Load().Run(ctx) })
+	peerVersions := transport.NewVersionMonitor(peerTransport)
+	n.peerVersions.Store(peerVersions)
+	defer n.peerVersions.Store(nil)
+	delivery.Go(func() { peerVersions.Run(ctx) })
 	peerTransport.Run(ctx, listener.(*net.TCPListener), blockstream.WrapHandler(handler, len(n.peers)))
 	return context.Cause(ctx)
 }
