@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -13,7 +12,8 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// An unknown field gives the receipt the size that an entry of 256 validators can have.
+// Checkpoint.extension gives the receipt the size that an entry of 256 validators can have. The padding must be a
+// known field, because the ledger skips an action with an unknown one.
 func TestLargeLabelIsOrderedInPartsAcrossALeaderChange(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
@@ -22,7 +22,9 @@ func TestLargeLabelIsOrderedInPartsAcrossALeaderChange(t *testing.T) {
 		label := &pb.AuditLabel{EntryIndex: decided.receipt.GetEntry().GetIndex(), ProposalId: decided.proposalID[:]}
 		signed := s.fixture.SignAction(&pb.Action{Version: signing.FormatVersion, Body: &pb.Action_Label{Label: label}}, "operator-0")
 		signed.Receipt = proto.CloneOf(decided.receipt)
-		signed.GetReceipt().GetCheckpoint().ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 1400<<10)))
+		header := signed.GetReceipt().GetCheckpoint().GetHeader()
+		header.Checkpoint.Extension = make([]byte, 1400<<10)
+		signed.Receipt.Checkpoint = s.fixture.CertifyHeader(header)
 
 		s.operator.pending = signed
 		submitter, answer := s.getLeader(s.getTerm()+3).process.replica.GetActionSubmitter(), errors.New("the label has no answer")

@@ -49,7 +49,10 @@ func checkRoundTripsInThreeRegions(t *testing.T, editConfig func(*process, *repl
 	})
 }
 
+// TestLossOfPayloadPartsCostsNoDecision repeats its burst until minLossCount parts are lost, because the size of the
+// blocks, and so the number of parts in one burst, depends on the admission's window.
 func TestLossOfPayloadPartsCostsNoDecision(t *testing.T) {
+	const lossInterval, minLossCount, maxBurstCount = 8, 2, 4
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
 		term, partCount := s.getTerm(), 0
@@ -58,11 +61,15 @@ func TestLossOfPayloadPartsCostsNoDecision(t *testing.T) {
 				return false
 			}
 			partCount++
-			return partCount%8 == 0
+			return partCount%lossInterval == 0
 		}
-		s.measureLatencies(s.nodes, 100*time.Microsecond, 45*time.Millisecond)
-		if t.Logf("%d parts", partCount); partCount < 8 || s.getTerm() != term {
-			s.failf("%d parts were sent up to term %d, expected at least 8 in term %d", partCount, s.getTerm(), term)
+		for burstCount := 0; burstCount < maxBurstCount && partCount < minLossCount*lossInterval; burstCount++ {
+			s.measureLatencies(s.nodes, 100*time.Microsecond, 45*time.Millisecond)
+			t.Logf("%d parts after burst %d", partCount, burstCount+1)
+		}
+		if partCount < minLossCount*lossInterval || s.getTerm() != term {
+			s.failf("%d parts were sent up to term %d, expected at least %d in term %d",
+				partCount, s.getTerm(), minLossCount*lossInterval, term)
 		}
 	})
 }
