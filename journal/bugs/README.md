@@ -4,6 +4,7 @@
 
 | ID | State | Bug |
 |---|---|---|
+| [V6-380](v6-380-tests-of-parts-lost-their-setup.md) | Closed | two simulator tests of parts no longer reached the code that they test |
 | [V6-321](v6-321-content-hides-a-volume.md) | Closed | an emergency authorization covered a write of a volume whose content stated another kind |
 | [V6-320](v6-320-emergency-needs-the-signer.md) | Closed | no emergency change passed while the signer of the executor's key was down |
 | [V6-301](v6-301-policy-compiled-in-each-call.md) | Closed | a restarted agent compiled a policy in each concurrent call |
