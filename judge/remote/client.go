@@ -8,7 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -174,11 +174,35 @@ func sendCase(send func(*pb.JudgeRequest) error, callID signing.Digest, judged *
 	if err := send(&pb.JudgeRequest{Part: &pb.JudgeRequest_Header{Header: header}}); err != nil {
 		return err
 	}
-	// Each message costs a system call on both sides, so small items share one.
-	for chunk := range slices.Chunk(bytes.Join(judged.Bundle.Contents, nil), maxChunkBytes) {
-		if err := send(&pb.JudgeRequest{Part: &pb.JudgeRequest_Chunk{Chunk: chunk}}); err != nil {
-			return err
+	return sendContents(send, judged.Bundle.Contents)
+}
+
+// chunkBuffers holds the buffers of sendContents. A new one for each call would be a seventh of a validator's garbage.
+var chunkBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// sendContents sends the concatenation of contents. send must not keep a request, whose memory is reused.
+// Each message costs a system call on both sides, so small items share one.
+func sendContents(send func(*pb.JudgeRequest) error, contents [][]byte) error {
+	chunk := chunkBuffers.Get().(*bytes.Buffer)
+	defer chunkBuffers.Put(chunk)
+	chunk.Reset()
+	sendChunk := func() error {
+		defer chunk.Reset()
+		return send(&pb.JudgeRequest{Part: &pb.JudgeRequest_Chunk{Chunk: chunk.Bytes()}})
+	}
+	for _, content := range contents {
+		for len(content) > 0 {
+			if chunk.Len() == maxChunkBytes {
+				if err := sendChunk(); err != nil {
+					return err
+				}
+			}
+			byteCount, _ := chunk.Write(content[:min(len(content), maxChunkBytes-chunk.Len())]) // It never fails.
+			content = content[byteCount:]
 		}
 	}
-	return nil
+	if chunk.Len() == 0 {
+		return nil
+	}
+	return sendChunk()
 }

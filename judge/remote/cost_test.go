@@ -1,7 +1,10 @@
 package remote
 
 import (
+	"bytes"
+	"crypto/rand"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -53,5 +56,26 @@ func TestSmallItemsShareOneChunk(t *testing.T) {
 	}, signing.Digest{}, judged))
 	if itemCount := len(judged.Bundle.Contents); itemCount < 2 || messageCount != 2 {
 		t.Errorf("%d items took %d messages, expected several items in a header and one chunk", itemCount, messageCount)
+	}
+}
+
+func TestChunksAreFullAndConcatenateToTheContents(t *testing.T) {
+	t.Parallel()
+	for _, itemSizes := range [][]int{
+		{}, {0}, {1, 0, 2}, {maxChunkBytes}, {maxChunkBytes, 0, 1}, {5, 2*maxChunkBytes - 5}, {maxChunkBytes - 1, 3, 7},
+	} {
+		var contents, chunks [][]byte
+		for _, size := range itemSizes {
+			contents = append(contents, make([]byte, size))
+			require.Value(rand.Read(contents[len(contents)-1]))
+		}
+		require.NoError(t, sendContents(func(request *pb.JudgeRequest) error {
+			chunks = append(chunks, bytes.Clone(request.GetChunk()))
+			return nil
+		}, contents))
+		expected := slices.Collect(slices.Chunk(bytes.Join(contents, nil), maxChunkBytes))
+		if !slices.EqualFunc(chunks, expected, bytes.Equal) {
+			t.Errorf("the %d chunks for item sizes %v differ from the expected %d", len(chunks), itemSizes, len(expected))
+		}
 	}
 }
