@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -57,15 +58,37 @@ func (s *simulation) collectShardNames() map[string]bool {
 // checkUnrecordedDeletion follows a deletion that no anchor of version 2 records. The stores are the same as after the loss of those
 // segments under a legal hold that is not yet sealed, so the recovery must report their entries, and restore all others.
 func (s *simulation) checkUnrecordedDeletion(t *testing.T) {
-	report, expected := s.recoverArchive(t, s.copyVersion2Stores(nil), t.TempDir()), s.recoverArchive(t, listBuckets(s.nodes), t.TempDir())
-	if report.FirstIndex >= expected.FirstIndex || report.EndIndex <= expected.FirstIndex {
-		s.failf("the recovery has the range [%d, %d), expected one around index %d", report.FirstIndex, report.EndIndex, expected.FirstIndex)
-	}
-	for index := report.FirstIndex; index < report.EndIndex; index++ {
-		if cause, hasFailed := report.Failures[index]; hasFailed != (index < expected.FirstIndex) && !slices.Contains(expected.Expired, index) {
-			s.failf("entry %d has the failure %q, expected failures exactly below index %d", index, cause, expected.FirstIndex)
+	expected := s.recoverArchive(t, listBuckets(s.nodes), t.TempDir())
+	checkRecovery := func(buckets []archive.Bucket, maxFirstIndex uint64) {
+		report := s.recoverArchive(t, buckets, t.TempDir())
+		if report.FirstIndex > maxFirstIndex || report.EndIndex <= expected.FirstIndex {
+			s.failf("the recovery has the range [%d, %d), expected one from at most index %d to beyond index %d",
+				report.FirstIndex, report.EndIndex, maxFirstIndex, expected.FirstIndex)
+		}
+		for index := report.FirstIndex; index < report.EndIndex; index++ {
+			cause, hasFailed := report.Failures[index]
+			if hasFailed != (index < expected.FirstIndex) && !slices.Contains(expected.Expired, index) {
+				s.failf("entry %d has the failure %q, expected failures exactly below index %d", index, cause, expected.FirstIndex)
+			}
 		}
 	}
+	if expected.FirstIndex == 0 {
+		s.failf("the recovery begins at index 0, expected a deletion")
+	}
+	buckets := s.copyVersion2Stores(nil)
+	checkRecovery(buckets, expected.FirstIndex)
+	// The upload of the next segment runs concurrently with the deletion, and its anchor records the deletion.
+	for _, bucket := range buckets {
+		for slot := range uint64(2) {
+			key := format.FormatAnchorKey(s.log.ID, slot)
+			anchor, _, err := format.DecodeAnchor(require.Value(bucket.Get(key)))
+			require.NoError(t, err)
+			if _, firstIndex := format.Catalog(anchor.GetCatalog()).GetFirstRetained(); firstIndex >= expected.FirstIndex {
+				require.NoError(t, bucket.Delete(key))
+			}
+		}
+	}
+	checkRecovery(buckets, expected.FirstIndex-1)
 }
 
 func TestRecoveryOfVersion2ReportsOnlyTheSegmentsThatTheLastSealDeleted(t *testing.T) {
