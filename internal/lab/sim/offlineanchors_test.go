@@ -12,6 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/archive/format"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -65,6 +66,34 @@ func TestFlippedBitOfAnAnchorOmitsNoEntry(t *testing.T) {
 			})
 		}
 		checkFlips()
+	})
+}
+
+// Validators that upload a segment under the same certificate write identical anchors, which count as one object.
+func TestRecoveryOfVersion2IncludesTheLastSegmentOfIdenticalAnchors(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention})
+		s.sealEntries(10)
+		buckets := s.copyVersion2Stores(nil)
+		_, expectedEnd := s.openArchive(buckets).Archive.GetIndexRange()
+		var lastAnchor *pb.ArchiveAnchor
+		for _, bucket := range buckets {
+			for slot := range uint64(2) {
+				key := format.FormatAnchorKey(s.log.ID, slot)
+				anchor, _, err := format.DecodeAnchor(require.Value(bucket.Get(key)))
+				require.NoError(t, err)
+				if format.Catalog(anchor.GetCatalog()).GetEnd().Index == expectedEnd {
+					lastAnchor = anchor
+				}
+			}
+		}
+		lastKey := format.FormatAnchorKey(s.log.ID, format.Catalog(lastAnchor.GetCatalog()).GetLast().GetNumber())
+		for _, bucket := range buckets { // The other slot keeps its checksum, so an earlier catalog is intact.
+			require.NoError(t, bucket.Put(lastKey, signing.Marshal(lastAnchor)))
+		}
+		if _, end := s.openArchive(buckets).Archive.GetIndexRange(); end != expectedEnd {
+			s.failf("the archive ends at index %d, expected %d", end, expectedEnd)
+		}
 	})
 }
 

@@ -190,22 +190,56 @@ func (v anchorVotes) listFirstNumbers() []uint64 {
 	return slices.Compact(slices.Sorted(slices.Values(numbers)))
 }
 
-// listCandidates returns the anchors whose catalog is confirmed, or else the others. They are sorted latest first,
-// and lack the segments below firstNumber.
-func (v anchorVotes) listCandidates(firstNumber uint64, isConfirmed bool) (candidates []*pb.ArchiveAnchor) {
+// anchorCandidate is an anchor that lacks the segments below the first to recover.
+type anchorCandidate struct {
+	anchor *pb.ArchiveAnchor
+	// isConfirmed is set if more than f object stores have the catalog.
+	isConfirmed bool
+	// needsTrailers is set unless the catalog is confirmed and intact.
+	needsTrailers bool
+}
+
+// listCandidates returns the anchors for a recovery from segment firstNumber, sorted latest first. If a catalog is
+// confirmed and intact, the confirmed ones precede the others. That includes those that need trailers: the anchors of
+// the last segment can be identical in all stores, and then count as one object.
+func (v anchorVotes) listCandidates(firstNumber uint64) (candidates []anchorCandidate) {
+	hasIntactCatalog := false
 	for _, set := range v.sets {
 		for _, stored := range set.Anchors {
 			anchor := proto.CloneOf(stored.ArchiveAnchor)
-			catalog := slices.DeleteFunc(anchor.GetCatalog(), func(segment *pb.Segment) bool { return segment.GetNumber() < firstNumber })
-			if len(catalog) > 0 && getFirstNumber(catalog) <= firstNumber && v.isConfirmedAndIntact(func(other storedAnchor) bool { return other.hasCatalog(catalog) }) == isConfirmed {
-				anchor.Catalog, candidates = catalog, append(candidates, anchor)
+			catalog := slices.DeleteFunc(anchor.GetCatalog(), func(segment *pb.Segment) bool {
+				return segment.GetNumber() < firstNumber
+			})
+			if len(catalog) == 0 || getFirstNumber(catalog) > firstNumber {
+				continue
 			}
+			anchor.Catalog = catalog
+			isStated := func(other storedAnchor) bool { return other.hasCatalog(catalog) }
+			isConfirmed := v.isConfirmed(func(set anchorSet) bool { return slices.ContainsFunc(set.Anchors, isStated) })
+			needsTrailers := !isConfirmed || !v.hasIntactStatement(isStated)
+			candidates = append(candidates, anchorCandidate{anchor, isConfirmed, needsTrailers})
+			hasIntactCatalog = hasIntactCatalog || !needsTrailers
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b *pb.ArchiveAnchor) int {
-		return cmp.Compare(format.Catalog(b.GetCatalog()).GetSealedCount(), format.Catalog(a.GetCatalog()).GetSealedCount())
+	getSealedCount := func(c anchorCandidate) uint64 { return format.Catalog(c.anchor.GetCatalog()).GetSealedCount() }
+	slices.SortStableFunc(candidates, func(a, b anchorCandidate) int {
+		return cmp.Or(
+			compareTrueFirst(hasIntactCatalog && a.isConfirmed, hasIntactCatalog && b.isConfirmed),
+			cmp.Compare(getSealedCount(b), getSealedCount(a)),
+			compareTrueFirst(!a.needsTrailers, !b.needsTrailers),
+		)
 	})
 	return candidates
+}
+
+func compareTrueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
 }
 
 // isConfirmedByTrailers reports whether the catalog has no gap, and more than f object stores have each of its records

@@ -85,21 +85,20 @@ func selectAnchor(verifier *verify.Verifier, stores []*OfflineStore, sets []anch
 	votes := anchorVotes{sets, log.ByzantineCount}
 	err := fmt.Errorf("fewer than %d object stores have the same anchor of log %s", log.ByzantineCount+1, log.ID)
 	for _, firstNumber := range votes.listFirstNumbers() { // A store that has missed a deletion confirms only the later segments.
-		for _, isConfirmed := range []bool{true, false} {
-			for _, anchor := range votes.listCandidates(firstNumber, isConfirmed) {
-				env := &environment.Environment{Config: environment.Config{Log: log}}
-				env.Catalog.Store(new(format.Catalog(anchor.GetCatalog())))
-				o := &Archive{readers: read.NewFactory(env, nil), stores: stores, anchor: anchor, votes: votes}
-				o.reportTimeout = func(store *OfflineStore) {
-					reportError(store.index, fmt.Errorf("it has not answered within %v, so a later segment that needs it may be omitted", candidateTimeout))
-				}
-				if !isConfirmed && !o.isConfirmedByTrailers() {
-					continue
-				}
-				if err = o.verifyAnchor(verifier); err == nil {
-					o.reportTimeout = nil
-					return o, nil
-				}
+		for _, candidate := range votes.listCandidates(firstNumber) {
+			anchor := candidate.anchor
+			env := &environment.Environment{Config: environment.Config{Log: log}}
+			env.Catalog.Store(new(format.Catalog(anchor.GetCatalog())))
+			o := &Archive{readers: read.NewFactory(env, nil), stores: stores, anchor: anchor, votes: votes}
+			o.reportTimeout = func(store *OfflineStore) {
+				reportError(store.index, fmt.Errorf("it has not answered within %v, so a later segment that needs it may be omitted", candidateTimeout))
+			}
+			if candidate.needsTrailers && !o.isConfirmedByTrailers() {
+				continue
+			}
+			if err = o.verifyAnchor(verifier); err == nil {
+				o.reportTimeout = nil
+				return o, nil
 			}
 		}
 	}
