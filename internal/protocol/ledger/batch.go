@@ -197,6 +197,9 @@ func validateAttempt(log *genesis.Log, attempt *pb.Attempt) (*genesis.Domain, er
 	if size := len(attempt.GetEvidenceSummary()); size > bundle.MaxSummaryBytes {
 		return nil, fmt.Errorf("evidence_summary has %d bytes, limit is %d", size, bundle.MaxSummaryBytes)
 	}
+	if size, limit := len(attempt.GetSkippedMembers()), validatorset.MaxValidators/8; size > limit {
+		return nil, fmt.Errorf("skipped_members has %d bytes, limit is %d", size, limit)
+	}
 	domain := log.FindDomainByPolicy(attempt.GetPolicyDigest())
 	if domain == nil && len(attempt.GetPolicyDigest()) > 0 {
 		return nil, fmt.Errorf("policy_digest %.32x is not that of any domain", attempt.GetPolicyDigest())

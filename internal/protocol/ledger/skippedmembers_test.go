@@ -76,3 +76,15 @@ func TestIngressCannotHideAVetoBySkippingItsValidator(t *testing.T) {
 		h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)
 	}
 }
+
+// V6-370. The ledger and its snapshots keep the header of each pending attempt.
+func TestAttemptWithAnOversizedBitmapOfSkippedMembersIsIgnored(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, newPanelFixture(validatorCount))
+	attempt := h.newAttempt(newProposal("key", "network"), 60_000)
+	attempt.SkippedMembers = make([]byte, validatorset.MaxValidators/8+1)
+	h.requireIgnored(0, attempt, ErrInvalidAttempt)
+	attempt = h.newAttempt(newProposal("key", "network"), 60_000)
+	attempt.SkippedMembers = validatorset.New(validatorset.MaxValidators - 1).Encode()
+	h.requirePending(h.admitAttempt(0, attempt))
+}
