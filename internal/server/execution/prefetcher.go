@@ -70,7 +70,9 @@ func (p *prefetcher) takeBatch(block *pb.Block) *ledger.Batch {
 	defer p.startJobs()
 	passedCount := 0
 	for ; passedCount < len(p.queue) && p.queue[passedCount].height <= block.GetHeader().GetHeight(); passedCount++ {
-		if passed := p.queue[passedCount]; passed.getBatch != nil && bytes.Equal(passed.payload, block.GetPayload()) {
+		// An orphan's hasVerifiedBallots must not pass to a later block that repeats its payload.
+		if passed := p.queue[passedCount]; passed.getBatch != nil && passed.height == block.GetHeader().GetHeight() &&
+			bytes.Equal(passed.payload, block.GetPayload()) {
 			p.queue = slices.Delete(p.queue, 0, passedCount+1)
 			return passed.getBatch()
 		}

@@ -32,3 +32,21 @@ func TestRestartVerifiesTheBallotsOutsideTheStoredRange(t *testing.T) {
 		t.Errorf("the verified heights are [%d, %d) after an invalid ballot, expected none", first, end)
 	}
 }
+
+// V6-371. The stored range vouches for the finalized block at a height, and not for an orphan beside it.
+func TestRestartVerifiesALaterBlockThatRepeatsThePayloadOfAnOrphan(t *testing.T) {
+	t.Parallel()
+	s, fixture := newLookaheadScript(), genesistest.New(4, signingtest.Verifier{})
+	forged := ballot.Sign(fixture.Log.Committee.Scope, fixture.Validators[1], &pb.Ballot{Sequence: 1}, nil)
+	newBlock := func(height uint64, ballots ...*pb.SignedBallot) *pb.Block {
+		header := &pb.BlockHeader{Version: signing.ProtocolVersion, Height: height}
+		return &pb.Block{Header: header, Payload: ballot.EncodePayload(ballots)}
+	}
+	finalized, orphan, later := newBlock(1), newBlock(1, forged), newBlock(2, forged)
+	stored := &pb.SafetyState{FirstVerifiedHeight: 1, EndVerifiedHeight: 2}
+	s.executor.PrefetchStoredBlocks([]*pb.Block{finalized, orphan, later}, stored)
+	s.executor.prefetcher.takeBatch(finalized)
+	if s.executor.prefetcher.takeBatch(later).AreBallotsValid() {
+		t.Error("AreBallotsValid of block 2 is true, expected false for its forged ballot")
+	}
+}
