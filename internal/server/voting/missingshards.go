@@ -39,12 +39,14 @@ func (v *Voter) hasMissedPush(t *task) bool {
 	return t.expectsPush && t.admitted != nil && !t.admitted.StoredBy.Contains(v.config.Self)
 }
 
-// listMissedShards returns the shard roots of those attempts for which hasMissedPush holds.
+// listMissedShards maps a shard root to true if hasMissedPush holds for each of the attempts that lacks that shard.
 func (v *Voter) listMissedShards(attemptIDs []signing.Digest) map[signing.Digest]bool {
 	roots := map[signing.Digest]bool{}
 	for _, id := range attemptIDs {
-		if t := v.tasks[id]; t != nil && !v.hasDurableShard(t) && v.hasMissedPush(t) {
-			roots[signing.Digest(t.admitted.Header.GetEncoding().GetShardRoot())] = true
+		if t := v.tasks[id]; t != nil && t.admitted != nil && !v.hasDurableShard(t) {
+			root := signing.Digest(t.admitted.Header.GetEncoding().GetShardRoot())
+			wasMissed, isListed := roots[root]
+			roots[root] = (wasMissed || !isListed) && v.hasMissedPush(t)
 		}
 	}
 	return roots
