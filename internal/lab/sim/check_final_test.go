@@ -85,17 +85,14 @@ func (s *simulation) checkHistoryIsComplete() {
 	})
 }
 
-func hasEveryShard(status *pb.GetStatusResponse) bool {
-	return status.GetHistoryComplete() && status.GetMissingShards() == 0
-}
-
 // findStatusError returns an error unless the node reports that it is ready and has all history.
+// Like a handover, it ignores missing_shards, so the tests that wait for it check history_complete itself.
 func (n *node) findStatusError() error {
 	if n.process == nil {
 		return errProcessStopped
 	}
 	// More than f Byzantine validators can make a shard root count from which no shard can be rebuilt.
-	if status := n.process.replica.GetStatus(); !status.GetReady() || !hasEveryShard(status) && !n.exceedsByzantineCount {
+	if status := n.process.replica.GetStatus(); !status.GetReady() || !status.GetHistoryComplete() && !n.exceedsByzantineCount {
 		return fmt.Errorf("the status of %v is {%v}", n, status)
 	}
 	return nil
@@ -110,6 +107,9 @@ func (n *node) findMissingHistory(entryCount int, height uint64) error {
 	}
 	p := n.process
 	status := p.replica.GetStatus()
+	if count := status.GetMissingShards(); count > 0 && !n.exceedsByzantineCount {
+		return fmt.Errorf("missing_shards is %d, expected 0", count)
+	}
 	if status.GetLogSize() < uint64(entryCount) || status.GetHeight() < height {
 		return fmt.Errorf("it has %d of %d entries and %d of %d blocks", status.GetLogSize(), entryCount, status.GetHeight(), height)
 	}
@@ -149,7 +149,7 @@ func (n *node) findMissingHistory(entryCount int, height uint64) error {
 			n.failf("%v holds a wrong block at height %d", n, index+1)
 		}
 	}
-	if lastErr != nil && hasEveryShard(status) && !n.disk.hasDamage {
+	if lastErr != nil && status.GetHistoryComplete() && status.GetMissingShards() == 0 && !n.disk.hasDamage {
 		n.failf("%v reports a complete history, but %v", n, lastErr)
 	}
 	return lastErr

@@ -120,4 +120,6 @@ func TestPriorityGroupIsNotLimitedByTheWindowThatAFloodHasShrunk(t *testing.T) {
 	h.requireStarted("flood", 3)
 	h.offerPermits("incident", 20, 0)
 	h.requireStarted("incident", 20)
+	h.offerPermits("incident", 100, 0) // A priority may exceed the window of 12 by its size plus maxMinSize.
+	h.requireStarted("incident", 2*12+maxMinSize-3)
 }
