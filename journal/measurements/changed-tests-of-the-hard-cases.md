@@ -37,6 +37,17 @@ It ran the tests that it changed, and five of the six changed mutants; the run o
 | The checker of `chaos` | It also follows changes of parameters and of the version |
 | All others | Imports, names, arguments, cleanup functions and benchmarks |
 
+## Later changes
+
+These were read, and not run.
+
+| Test | Result |
+|---|---|
+| `TestStateDoesNotGrowWithHistory` | As strict for all earlier state. It leaves out the new `trace.Timelines`, whose own test overfills both rings and requires their exact lengths. The exemption is by type, so neither test would see a further field of that type grow |
+| `TestLargeLabelIsOrderedInPartsAcrossALeaderChange` | As strict. The same padding is in a known field, and no assertion changed |
+| `TestLossOfPayloadPartsCostsNoDecision` | Stricter in the loss: two parts instead of one, with the same term. They may be spread over four bursts |
+| The tests of `checkUnrecordedDeletion` | As strict. The earlier assertion now follows the removal of the anchors that record the deletion, which was the tests' premise. A second recovery checks the stores with those anchors |
+
 ## Four changes of the data plane
 
 None breaks a promise by design. Three had a small defect, each fixed with a test that failed before.
