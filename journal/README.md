@@ -94,6 +94,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Unpacking a bundle once for a slow judge](decisions/unpack-once.md)
 - [Slow judges and the spool](decisions/slow-judges.md)
 - [The heap of a backlog](decisions/heap-of-a-backlog.md)
+- [The cost of agent calls](decisions/cost-of-agent-calls.md)
 - [The snapshot of a backlog](decisions/snapshot-of-a-backlog.md)
 - [Costly and large evidence delays only its sender](decisions/costly-evidence.md)
 

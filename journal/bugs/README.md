@@ -5,6 +5,7 @@
 | ID | State | Bug |
 |---|---|---|
 | [V6-385](v6-385-identical-anchors-omit-the-last-segment.md) | Closed | `recover` omitted the last segment of an archive from before release 0.5 |
+| [V6-360](v6-360-replica-outlives-its-epoch.md) | Closed | a validator with agents kept the replica of every ended epoch in memory |
 | [V6-380](v6-380-tests-of-parts-lost-their-setup.md) | Closed | two simulator tests of parts no longer reached the code that they test |
 | [V6-321](v6-321-content-hides-a-volume.md) | Closed | an emergency authorization covered a write of a volume whose content stated another kind |
 | [V6-320](v6-320-emergency-needs-the-signer.md) | Closed | no emergency change passed while the signer of the executor's key was down |
