@@ -78,6 +78,9 @@ func (sizes stateSizes) addValue(field stateField, value reflect.Value, visited 
 	case reflect.String:
 		sizes[field] += value.Len()
 	case reflect.Struct:
+		if value.Type().String() == "trace.Timelines" { // Its own test fills its rings, which these rounds cannot.
+			return
+		}
 		if value.Type().Name() == "keyTable" && field.String() == "ledger.conflictState.history" {
 			for _, name := range []string{"pages", "journal"} {
 				for _, bucket := range value.FieldByName(name).Seq2() {

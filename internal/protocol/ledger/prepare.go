@@ -84,7 +84,9 @@ func (l *Ledger) reserveResult(batch *Batch, decisionCount int) {
 		},
 	}
 	byteCount := decisionCount*typicalEntryBytes + len(batch.getClaims())*typicalEntryBytes/4
-	if len(l.spareBytes) < byteCount {
+	if byteCount == 0 {
+		l.spareBytes = nil // An idle ledger keeps no reserve, as with its spare values.
+	} else if len(l.spareBytes) < byteCount {
 		l.spareBytes = make([]byte, 2*byteCount) // The next call discards less than half of it.
 		clear(l.spareBytes)                      // It takes the page faults.
 	}

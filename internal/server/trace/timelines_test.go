@@ -26,4 +26,11 @@ func TestTimelinesKeepTheLatestDecisionsAndBlocks(t *testing.T) {
 	if status.GetDecisionCount() != 300 || status.GetDecisionMedianUs() != 5000 {
 		t.Errorf("the summary is %v, expected 300 decisions of 5000 us", status)
 	}
+	for height := range uint64(maxBlockCount) {
+		timelines.RecordBlock(height, 0)
+	}
+	decisions, blocks := timelines.decisions.elements, timelines.blocks.elements
+	if len(decisions) != maxTimelineCount || len(blocks) != maxBlockCount {
+		t.Errorf("the rings have %d decisions and %d blocks, expected their limits", len(decisions), len(blocks))
+	}
 }
