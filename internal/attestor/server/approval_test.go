@@ -45,7 +45,9 @@ func TestApprovalRulesDoNotDependOnThePolicy(t *testing.T) {
 	s = startServer(t, identityCommand+standingApproval)
 	s.requireUnmet(grant, "")
 	s.useReusableApprovals()
-	_ = s.requireError(grant, `obligation "owner_approval" lacks single_use`)
+	// These policies change the log's ID. Under the default one, the other attestor's signature would fail too.
+	_, err := s.collector.CollectEvidence(t.Context(), s.log.Load(), grant, "")
+	require.ErrorContains(t, err, `obligation "owner_approval" lacks single_use`)
 }
 
 func TestNobodyApprovesTheirOwnChange(t *testing.T) {
