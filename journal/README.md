@@ -218,6 +218,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [Runs of the archive](measurements/archive-runs.md)
 - [Baseline](measurements/baseline.md)
 - [Bottlenecks on separate machines](measurements/bottlenecks-on-separate-machines.md)
+- [The changed tests of the hard cases, and four changes of the data plane](measurements/changed-tests-of-the-hard-cases.md)
 - [Checks of the fixes of release 0.6](measurements/checks-of-the-fixes-0.6.md)
 - [The time of commands and calls in release 0.4](measurements/commands-0.4.md)
 - [Earlier performance figures](measurements/earlier-performance.md)

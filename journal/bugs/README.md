@@ -4,6 +4,7 @@
 
 | ID | State | Bug |
 |---|---|---|
+| [V6-370 to V6-372](../measurements/changed-tests-of-the-hard-cases.md#four-changes-of-the-data-plane) | Closed | `skipped_members` had no size limit, a restart could trust the repeated payload of an orphan, and a missed retry could hide a lost shard |
 | [V6-385](v6-385-identical-anchors-omit-the-last-segment.md) | Closed | `recover` omitted the last segment of an archive from before release 0.5 |
 | [V6-360](v6-360-replica-outlives-its-epoch.md) | Closed | a validator with agents kept the replica of every ended epoch in memory |
 | [V6-380](v6-380-tests-of-parts-lost-their-setup.md) | Closed | two simulator tests of parts no longer reached the code that they test |
