@@ -70,6 +70,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 
 - [Panels: who judges a proposal](decisions/panels.md)
 - [Slow judges, stragglers and the size of a panel](decisions/stragglers.md)
+- [Overloaded validators beside slow judges](decisions/skipped-members.md)
 - [Lineage minimums, panel stages, and what calibration counts](decisions/lineage-minimums.md)
 - [A lineage's veto in the running system](decisions/lineage-veto.md)
 - [Drift detection](decisions/drift.md)
@@ -227,6 +228,7 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [The fault table](measurements/fault-table.md)
 - [Faults on real processes with protocol version 6](measurements/faults-on-version-6.md)
 - [Faults after the redesigns of version 6](measurements/faults-after-the-redesigns.md)
+- [Faults after the hard cases](measurements/faults-after-the-hard-cases.md)
 - [Checks after the last fix](measurements/final-checks.md)
 - [Further hard cases: large claims, scans and unusual proposals](measurements/further-hard-cases.md)
 - [History on an S3 server, and an index of a billion entries](measurements/history-on-s3.md)
@@ -256,6 +258,8 @@ The [manual](../README.md#documentation) describes the present, and the [changel
 - [The last changes of release 0.4 on separate machines](measurements/separate-machines-final-0.4.md)
 - [What grows in TestStateDoesNotGrowWithHistory](measurements/state-growth.md)
 - [The tail of the latency, faults and memory on separate machines](measurements/tail-latency.md)
+- [The tail of the main job](measurements/tail-of-the-main-job.md)
+- [A trial of the runbooks](measurements/trial-of-the-runbooks.md)
 - [Thirty new Terraform plans](measurements/terraform-30-plans.md)
 - [A second round of new Terraform plans](measurements/terraform-second-round.md)
 - [A third round of new Terraform plans](measurements/terraform-third-round.md)

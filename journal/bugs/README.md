@@ -10,6 +10,7 @@
 | [V6-380](v6-380-tests-of-parts-lost-their-setup.md) | Closed | two simulator tests of parts no longer reached the code that they test |
 | [V6-321](v6-321-content-hides-a-volume.md) | Closed | an emergency authorization covered a write of a volume whose content stated another kind |
 | [V6-320](v6-320-emergency-needs-the-signer.md) | Closed | no emergency change passed while the signer of the executor's key was down |
+| [V6-390](v6-390-overload-of-256-validators.md) | Open | 256 validators commit nothing in an overload |
 | [V6-302](v6-302-chaos-fault-during-a-handover.md) | Open | `declog chaos` fails if a kill spans the end of a handover |
 | [V6-301](v6-301-policy-compiled-in-each-call.md) | Closed | a restarted agent compiled a policy in each concurrent call |
 | [V6-300](v6-300-repeated-dissent-without-rationale.md) | Closed | a dissent that outlasted its epoch could lose its rationale |

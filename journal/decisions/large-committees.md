@@ -73,3 +73,20 @@ CPU profiles of `BenchmarkScale` show the shipped code with fake signatures, in 
 | The leader's loop | `N` per round | It is 67% to 76% busy with 64, so it probably sets the round of larger committees |
 
 The library has no call that keeps those tables, and uses its faster GFNI code for over ten shards only on goroutines of its own. Another code would change the shard roots.
+
+## On 128 and 256 machines
+
+Commit e6321a13, one run each, on VMs of 4 cores with instant judges. The first 5 s do not count.
+
+| Validators | Offered | Committed | p50, ms | p99, ms | Round, ms | CPU-ms per decision | The leader's loop; its link |
+|---|---|---|---|---|---|---|---|
+| 128, the prototype | 2,000/s | 100% | 138 | 224 | 14 | 80 | 49 MB/s at the busiest sender |
+| 128 | 1,500/s | 99.9% | 226 | 428 | 20 | 110 | |
+| 128 | 2,000/s | 100% | 315 | 525 | 28 | 92 | 79%; 87 MB/s |
+| 256 | 500/s | 100% | 335 | 554 | 26 | 481 | |
+| 256 | 1,000/s | 100% | 398 | 630 | 30 | 298 | |
+| 256 | 1,500/s | 100% | 402 | 779 | 30 | 244 | 72%; 198 MB/s |
+| 256 | 3,000/s | **None** | | | | | [V6-390](../bugs/v6-390-overload-of-256-validators.md) |
+
+The other validators were 43% idle at both sizes, so the leader is the limit: its loop with 128, and probably its link with 256. With their first 5 s, the generators' p99 at 256 and 1,500/s was 1.2 to 1.4 s.
+The profiles had predicted rounds of 25 to 30 ms with 128, which held. They had also predicted that the processors would limit 256. The collapse left two thirds of them idle instead, and no rate between 1,500/s and 3,000/s was tried.

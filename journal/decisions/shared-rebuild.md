@@ -83,3 +83,18 @@ Its segments have one entry, and the hashes of the log's tree are arbitrary, so 
 
 Before this change the peers had 4 reads per segment. The 2 further ones are the helper's header.
 The test also showed that `Log.ListPeers` is quadratic in the number of successive replacements, and took a twentieth of its time.
+
+## On 64 machines
+
+The VMs had 4 cores, and directories as object stores. One validator lost each of its objects again soon after their rebuild, so that a history of a minute behaves like a long one. Each row is one run.
+
+| Load | Pause per wait of the throttle | Segments | Objects, MB/s | Commit p99 by second, before and meanwhile |
+|---|---|---|---|---|
+| None | 250 µs | 12 | **100** | |
+| 2,000/s | 250 µs | 14 | 35 | 312 and 330 ms overall |
+| 2,000/s, other hosts | 250 µs | 7 | 25 | About 250 ms in both |
+| 2,000/s, a third set | 1 ms | 6 | 15 | About 230 and 240 ms |
+
+The receiver spent a fifth of a core at 25 MB/s, so I expected a more tolerant throttle to double the rate. It did not, and the constant stays.
+The rate follows the number of segments instead, at 2.5 to 3.6 MB/s each. So a segment of 16.5 MB takes 5 to 7 s under load, probably because it waits for the slowest of its eight helpers. At most ten segments fit into the memory of a rebuild.
+Hedging the last part of a segment sooner is the next thing to try.
