@@ -84,3 +84,7 @@ A trace of the slow link showed that up to a sixth of its bytes were shards for 
 | The first pull from an ingress without recent pushes waits for the shared lateness. This was our first guess | The same; dropped |
 | A lagging reader computes its shard of a bundle below 2 KiB | 58, 56, 53, 57. Dropped, because the simulator would then hardly test the push of a bundle with its shard |
 | **A repair also waits for the lateness that all pushes share** | 50, 53, 52, 51 |
+
+## Later runs on 64 machines
+
+With the fix of V6-240, a run of 80 s had a p99 of 1.07 s beyond the judges' time at 36.6 calls. A run of 5 minutes on busier hosts, with seven changes of the leader, had 1.59 s at 36.2 calls. Both miss the target of 1 s.

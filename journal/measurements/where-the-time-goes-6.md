@@ -204,3 +204,56 @@ From the second run on the quiet hosts, which had the worst p99. The columns are
   The old admission had 1,327 ms. The last seconds of the run had about 1,200 ms, so the start is what remains (V6-200).
 
 In the run with real faults, the two reading generators reported a rolled-back log once, at their start. That was a mistake of the method: the preceding run had used the same log ID, and left its pin in their directories.
+
+## After the hard cases: five sets of hosts
+
+Each set is a new cluster, so only the ratios within a set compare. The runs of the slow judges took 80 to 130 s, except in the last set, where they took 5 minutes.
+
+| | 4b694c0c | f425ffe4 | f8df94b8 | 9337deb5 | e67514d3 |
+|---|---|---|---|---|---|
+| CPU time lost to neighbours | 6% to 7% | 5% to 8% | 4% to 7% | 5% to 6% | 6% to 14% |
+| The limit: p50; p99, ms | | 98; 133 | 97; 132 | | 121, 106, 116; 176, 152, 179 |
+| The limit with bursts | | 107; 174 | | | 149; 255 |
+| 2,000/s | 173; 341 | 182; 352 | 168, 154; 306, 274 | | 148, 195, 143; 278, 750, 304 |
+| Ratio of the p50; of the p99 | | 1.9; **2.6** | 1.7, 1.6; **2.3, 2.1** | | 1.3; 1.7 |
+| 4,000/s: committed; p99, ms | 99.9%; 820 | 100%; 833 | | | **99.8%; 1,604** |
+| 12,000/s: answered within 2 s; p99 of refusals, s; no answer | 3,573/s; 2.3; 8,333 | 4,210/s; 1.1; 1,071 | | | 3,602/s; **2.7; 18,223** |
+| Slow judges: p99 beyond their time, s; GB | 5.9; 2.0 | 1.48; 1.6 | 1.07; 1.5 | | **1.59**; 1.7 |
+| Everything at once: the same | Over 25; 2.0 | 1.83; 1.7 | | | **4.4**; 2.0 |
+| Three regions: p50; p99; the limit's, ms | | 880; 1,282; 824; 990 | | | 918; 1,360; 999; 1,299 |
+| Slow agents and a change of the epoch: undecided | | | 5.7% | 11% | None at 1,200/s |
+
+The main job meets both ratios only in the last set, and mostly because busier hosts slowed the limit more than declog. Its own p99 stayed near 300 ms in all sets.
+The overload and the run with everything at once were worse in the last set than in the second. The hosts were busier, the admission and the pacing of reads had changed, and the run was three times as long. No run separates these causes.
+With everything at once, the first set had two reading generators, and the later ones four.
+
+### Phases
+
+From the third run of the last set. The columns are those of the fourth set.
+
+| Phase | Typical | Slowest 1% | Half of the machines | 90% | Last |
+|---|---|---|---|---|---|
+| The ingress validates and codes | 1.4 | 45 | 3.2 | 19 | 39 |
+| It waits for its next ballot | 8.0 | 32 | 8.9 | 14 | 31 |
+| From the ingress until a quorum has stored the evidence | 76 | 128 | 71 | 95 | 109 |
+| **From the ingress until the receipt** | **128** | **256** | 138 | 159 | 165 |
+| One round | 13.5 | 23 | | | |
+| A voter's whole vote | 2.4 | 64 | 3.2 | 15 | 49 |
+| The leader executes ahead | 3.4 | 9.5 | | | |
+
+| Share of the time | Mean | Half | 90% | Last | Leader |
+|---|---|---|---|---|---|
+| Computing, in the validator | 38% | 38% | 43% | 47% | 36% |
+| Sending, in the tunnel and other processes | 15% | 15% | 19% | 24% | 24% |
+| Waiting for the disk | 2% | 2% | 3% | 3% | 1% |
+| Waiting for a CPU that a neighbour holds | 9% | 3% | 28% | 47% | 0% |
+| Idle, waiting for the next block or message | 35% | 37% | 47% | 55% | 38% |
+| The single loop is busy | 42% | 40% | 61% | 76% | 40% |
+
+### Why the last were last, and what stands in the way
+
+- **Slower machines.** The five slowest voters lost 25% to 47% of their CPU time.
+- **Bursts and clients.** Proposals in bursts of 100 or more had a p50 of 202 ms, and single ones 130. The p99 of 750 ms came with one generator that lagged by 475 ms, and the median generator had about 440 ms.
+- **The leader's processor.** In the second set, one leader gave rounds of 17.7 ms and another 13.9 ms, under the same load.
+- **About 4,100/s fill the processors.** The profile is flat, at 31 CPU-ms per decision.
+- **Slow judges' votes arrive one at a time**, which makes rounds of 29 ms, and 56 ms with claims. The heap was [a leak](../decisions/heap-of-a-backlog.md), and the collector now takes 8% to 9%.
